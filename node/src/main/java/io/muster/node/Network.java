@@ -1,0 +1,18 @@
+package io.muster.node;
+
+import org.jspecify.annotations.Nullable;
+
+/** How a node reaches its peers. Used on the node's own thread. */
+public interface Network {
+    /**
+     * Sends one packet, which the peer's node receives whole, and never blocks. The link opens on demand. If it cannot
+     * open, breaks or has too much queued, the packet is dropped and the node is told that the link closed. The bytes
+     * are copied before this returns.
+     *
+     * @param address where the peer listens by the cluster map, or null if the map does not have it
+     */
+    void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length);
+
+    /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
+    void reset(int peer);
+}

@@ -1,0 +1,44 @@
+package io.muster.objects;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/** One object's state. All its methods are called by one thread. */
+public interface LiveObject {
+    ObjectType type();
+
+    /**
+     * Runs a method: completes the call or parks it. To refuse, throws {@link Refusal} having changed nothing and
+     * woken nobody.
+     */
+    void apply(Invocation call);
+
+    /** Forgets a parked call whose wait limit has passed; the host answers it. Returns false to keep it waiting. */
+    default boolean withdraw(long waiter, Context context) {
+        return true;
+    }
+
+    /** The time asked for through {@link Context#wakeAt} has come. */
+    default void onTime(Context context) {}
+
+    /** The state as it is now, whatever calls follow. It must return quickly however large the object is. */
+    Saved save();
+
+    /** Adds one part of a saved state, in order, to an object fresh from {@link ObjectType#create()}. */
+    void restore(ByteReader part);
+
+    /** An estimate of the heap that the object holds, in constant time. */
+    long bytes();
+
+    /** A state fixed at one instant. An object has at most one open at a time. */
+    interface Saved {
+        /**
+         * Writes the next part, of about 256 KiB at most unless one value is larger, and returns whether more follow.
+         * Equal states give equal parts, however they were reached: replicas compare them.
+         */
+        boolean writePart(ByteWriter out);
+
+        /** No more parts will be asked for, though some are left. */
+        default void abandon() {}
+    }
+}

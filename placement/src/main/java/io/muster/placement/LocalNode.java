@@ -1,0 +1,43 @@
+package io.muster.placement;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the cluster's housekeeping needs from the node that it runs in. Used on the node's own thread. */
+public interface LocalNode {
+    int id();
+
+    /** A clock that leaves out the time this node was paused, so that it does not blame its peers. */
+    long nowMillis();
+
+    /** Sends to the peer's housekeeping over the control lane. It may be lost, late or repeated. */
+    void send(int peer, byte[] message);
+
+    /** When any message last came from the peer, by {@link #nowMillis()}, or -1. */
+    long lastHeardMillis(int peer);
+
+    /** This node's replicas, in rising order of group. */
+    List<ReplicaReport> replicas();
+
+    /**
+     * Calls an idempotent method of a system type through the node's own relay; it may run more than once, and late.
+     * The node tries for a few seconds, then completes with a result whose status is {@link Status#NOT_SENT}.
+     */
+    void call(String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result);
+
+    /**
+     * If this node is the group's primary, takes the next safe step towards these voters: add a learner, promote it
+     * once it has caught up, hand over, remove a voter. Call it again until the voters match. A plan older than one
+     * that the group has already followed is ignored.
+     */
+    void moveTo(int group, long planVersion, List<Integer> voters);
+
+    /** If this node is the group's primary and the other is a voter that is keeping up, makes that the primary. */
+    void handOver(int group, int node);
+
+    /** If this node is the primary of a group that owns the slot and is not moving, splits it there. */
+    void split(int group, int slot);
+
+    /** Routes by this map from now on, and keeps it on disk. */
+    void useMap(ClusterMap map);
+}

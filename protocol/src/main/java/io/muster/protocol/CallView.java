@@ -1,0 +1,187 @@
+package io.muster.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A reusable view of one encoded call. Offsets point into {@link #bytes()}. Not thread-safe. */
+public final class CallView {
+    private static final long MAX_WAIT_LIMIT_MILLIS = 1L << 48;
+
+    private final ByteReader in = new ByteReader(new byte[0]);
+    private final Span client = new Span();
+    private final Span step = new Span();
+    private final Span type = new Span();
+    private final Span name = new Span();
+    private final Span method = new Span();
+    private int flags;
+    private long namespace;
+    private long waitLimitMillis;
+    private long sequence;
+    private long floor;
+    private long stamp;
+    private int operationOffset;
+
+    /** A stretch of the call's bytes. */
+    public final class Span {
+        private int offset;
+        private int length;
+
+        public int offset() {
+            return offset;
+        }
+
+        public int length() {
+            return length;
+        }
+
+        public boolean is(byte[] other) {
+            return Arrays.equals(bytes(), offset, offset + length, other, 0, other.length);
+        }
+
+        public byte[] toArray() {
+            return Arrays.copyOfRange(bytes(), offset, offset + length);
+        }
+
+        @Override
+        public String toString() {
+            return new String(bytes(), offset, length, StandardCharsets.UTF_8);
+        }
+
+        private void read(int count) {
+            length = count;
+            offset = in.skip(count);
+        }
+
+        private void readName(String what) {
+            int count = in.natural();
+            if (count == 0 || count > Limits.MAX_NAME_BYTES) {
+                throw new MalformedException(what + " must be 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + count);
+            }
+            read(count);
+        }
+    }
+
+    /** Parses all but the arguments, or throws {@link MalformedException}. */
+    public CallView wrap(byte[] bytes, int offset, int length) {
+        in.wrap(bytes, offset, length);
+        flags = in.u8();
+        namespace = in.varint();
+        waitLimitMillis = in.varint() - 1;
+        readIdentity();
+        if (namespace < 0
+                || sequence < 0
+                || floor < 0
+                || floor > sequence
+                || stamp < 0
+                || waitLimitMillis < CallHeader.NO_WAIT_LIMIT
+                || waitLimitMillis > MAX_WAIT_LIMIT_MILLIS) {
+            throw new MalformedException("a number in the call's header is out of range");
+        }
+        operationOffset = in.position();
+        type.readName("a type's name");
+        name.readName("an object's name");
+        method.readName("a method's name");
+        return this;
+    }
+
+    private void readIdentity() {
+        sequence = floor = stamp = 0;
+        int kind = kind();
+        if (kind == CallHeader.UNRECORDED) {
+            return;
+        }
+        if (kind == CallHeader.GENERATED) {
+            client.read(2 * Long.BYTES);
+        } else {
+            client.readName("a client's name");
+        }
+        if (kind == CallHeader.STEP) {
+            step.readName("a step key");
+            return;
+        }
+        sequence = in.varint();
+        floor = sequence - in.varint();
+        if (kind == CallHeader.GENERATED) {
+            stamp = in.varint();
+        }
+    }
+
+    public byte[] bytes() {
+        return in.array();
+    }
+
+    /** One of the four kinds in {@link CallHeader}. */
+    public int kind() {
+        return flags & CallHeader.KIND_MASK;
+    }
+
+    public boolean isRetry() {
+        return (flags & CallHeader.RETRY) != 0;
+    }
+
+    /** Whether the call skips the log. */
+    public boolean isRead() {
+        return (flags & (CallHeader.KIND_MASK | CallHeader.LOGGED)) == 0;
+    }
+
+    public boolean isSystem() {
+        return bytes()[type.offset] == Operation.SYSTEM_PREFIX;
+    }
+
+    public long namespace() {
+        return namespace;
+    }
+
+    public long waitLimitMillis() {
+        return waitLimitMillis;
+    }
+
+    /** The 16 bytes of a generated id, or a client's name. */
+    public Span client() {
+        return client;
+    }
+
+    public Span step() {
+        return step;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public long floor() {
+        return floor;
+    }
+
+    public long stamp() {
+        return stamp;
+    }
+
+    public Span type() {
+        return type;
+    }
+
+    public Span name() {
+        return name;
+    }
+
+    public Span method() {
+        return method;
+    }
+
+    public int operationOffset() {
+        return operationOffset;
+    }
+
+    public int argumentsOffset() {
+        return in.position();
+    }
+
+    public int argumentsLength() {
+        return in.remaining();
+    }
+
+    public int end() {
+        return in.position() + in.remaining();
+    }
+}

@@ -1,0 +1,54 @@
+package io.muster.protocol;
+
+/**
+ * The frames between a client and a node. Each is a 32-bit length of what follows, a type byte and a body. A result
+ * is a {@link Status} code followed by a value or a message.
+ */
+public final class Frames {
+    public static final int VERSION = 1;
+
+    /** "MSTR". */
+    public static final int MAGIC = 0x5254534D;
+
+    /** The longest first frame, so that bytes of another protocol are refused at once. */
+    public static final int MAX_HELLO_BYTES = 4096;
+
+    /** Client, first: i32 magic, varint version, text token. */
+    public static final int HELLO = 1;
+
+    /**
+     * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
+     * many texts: a sample of other nodes' addresses.
+     */
+    public static final int WELCOME = 2;
+
+    /** Node, before it closes the connection: a result that says why. */
+    public static final int GOODBYE = 3;
+
+    /** Client: varint request id, then a call as {@link CallView} reads it. */
+    public static final int CALL = 4;
+
+    /** Node: varint request id, varint cluster time, result. */
+    public static final int REPLY = 5;
+
+    /** Client: empty. */
+    public static final int PING = 6;
+
+    /** Node: varint cluster time. */
+    public static final int PONG = 7;
+
+    /** Node: empty. It is stopping or cut off, so the client should move to another node. */
+    public static final int MOVE_ON = 8;
+
+    /** Another node, first: what follows is the protocol between nodes. */
+    public static final int PEER_HELLO = 9;
+
+    private Frames() {}
+
+    /** Starts a frame; pass the result to {@link ByteWriter#endSection} after writing the body. */
+    public static int begin(ByteWriter out, int type) {
+        int begun = out.beginSection();
+        out.u8(type);
+        return begun;
+    }
+}

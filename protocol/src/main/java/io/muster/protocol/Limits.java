@@ -1,0 +1,21 @@
+package io.muster.protocol;
+
+/** The sizes past which input is refused. */
+public final class Limits {
+    /** A call's encoded arguments, or a result: 16 MiB of data and room for its keys and tags. */
+    public static final int MAX_PAYLOAD_BYTES = (16 << 20) + (64 << 10);
+
+    /** A whole frame, which adds the call's names and identity. */
+    public static final int MAX_FRAME_BYTES = MAX_PAYLOAD_BYTES + (8 << 10);
+
+    /** The name of an object, type, method, client or step, in UTF-8. */
+    public static final int MAX_NAME_BYTES = 1024;
+
+    /** Elements of a vector, dense or sparse: as many as fit in a result at eight bytes each. */
+    public static final int MAX_VECTOR_LENGTH = 2 << 20;
+
+    /** Lists and maps inside one another. */
+    public static final int MAX_NESTING = 32;
+
+    private Limits() {}
+}

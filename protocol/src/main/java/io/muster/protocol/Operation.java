@@ -1,0 +1,20 @@
+package io.muster.protocol;
+
+/** What a call asks for. Two copies of a call are the same call only if these bytes are equal. */
+public final class Operation {
+    /** Answered by the node that receives it. */
+    public static final String NODE_TYPE = "$node";
+
+    /** Answered by the group that owns the slot whose number is the call's name. */
+    public static final String RANGE_TYPE = "$range";
+
+    /** Types that start with this are the system's own. All but the two above live in the directory. */
+    public static final char SYSTEM_PREFIX = '$';
+
+    private Operation() {}
+
+    /** Writes the three names. The arguments follow as values, to the end of the call. */
+    public static ByteWriter begin(ByteWriter out, String type, String name, String method) {
+        return out.text(type).text(name).text(method);
+    }
+}

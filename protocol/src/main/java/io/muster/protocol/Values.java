@@ -1,0 +1,186 @@
+package io.muster.protocol;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Arguments and results: a tag byte, then the value. */
+public final class Values {
+    public static final int NULL = 0;
+    public static final int FALSE = 1;
+    public static final int TRUE = 2;
+    public static final int LONG = 3;
+    public static final int DOUBLE = 4;
+    public static final int TEXT = 5;
+    public static final int BYTES = 6;
+    public static final int LONGS = 7;
+    public static final int DOUBLES = 8;
+    public static final int SPARSE_LONGS = 9;
+    public static final int SPARSE_DOUBLES = 10;
+    public static final int LIST = 11;
+    public static final int MAP = 12;
+
+    private Values() {}
+
+    /** Writes a value, or throws {@link IllegalArgumentException} if it has no encoding. */
+    public static void write(ByteWriter out, @Nullable Object value) {
+        write(out, value, 0);
+    }
+
+    /**
+     * Reads null, a Boolean, Long, Double, String, byte[], long[], double[], {@link SparseLongs}, {@link
+     * SparseDoubles}, a List of values or a Map from String to values.
+     */
+    public static @Nullable Object read(ByteReader in) {
+        return read(in, 0);
+    }
+
+    /** A successful result that holds the value. */
+    public static byte[] result(@Nullable Object value) {
+        ByteWriter out = new ByteWriter().u8(Status.OK.code());
+        write(out, value);
+        return out.toArray();
+    }
+
+    private static void write(ByteWriter out, @Nullable Object value, int depth) {
+        if (depth > Limits.MAX_NESTING) {
+            throw new IllegalArgumentException("a value is nested more than " + Limits.MAX_NESTING + " deep");
+        }
+        if (value == null) {
+            out.u8(NULL);
+        } else if (value instanceof Long
+                || value instanceof Integer
+                || value instanceof Short
+                || value instanceof Byte) {
+            out.u8(LONG).signed(((Number) value).longValue());
+        } else if (value instanceof String text) {
+            out.u8(TEXT).text(text);
+        } else if (value instanceof long[] longs) {
+            PackedLongs.write(out.u8(LONGS), longs);
+        } else if (value instanceof Boolean truth) {
+            out.u8(truth ? TRUE : FALSE);
+        } else if (value instanceof Double || value instanceof Float) {
+            out.u8(DOUBLE).i64(Double.doubleToLongBits(((Number) value).doubleValue()));
+        } else if (value instanceof byte[] bytes) {
+            out.u8(BYTES).blob(bytes);
+        } else if (value instanceof double[] doubles) {
+            writeDoubles(out.u8(DOUBLES), doubles);
+        } else if (value instanceof SparseLongs sparse) {
+            writeIndices(out.u8(SPARSE_LONGS), sparse.length(), sparse.indices());
+            PackedLongs.write(out, sparse.values());
+        } else if (value instanceof SparseDoubles sparse) {
+            writeIndices(out.u8(SPARSE_DOUBLES), sparse.length(), sparse.indices());
+            writeDoubles(out, sparse.values());
+        } else if (value instanceof List<?> list) {
+            out.u8(LIST).varint(list.size());
+            list.forEach(item -> write(out, item, depth + 1));
+        } else if (value instanceof Map<?, ?> map) {
+            writeMap(out, map, depth);
+        } else {
+            throw new IllegalArgumentException("a " + value.getClass().getName() + " cannot be sent as a value");
+        }
+    }
+
+    /** In key order, so that a rerun encodes an equal map to equal bytes whatever its iteration order. */
+    private static void writeMap(ByteWriter out, Map<?, ?> map, int depth) {
+        Map<String, Object> sorted = new TreeMap<>();
+        map.forEach((key, item) -> {
+            if (!(key instanceof String text)) {
+                throw new IllegalArgumentException("a map's keys must be strings, not " + key);
+            }
+            sorted.put(text, item);
+        });
+        out.u8(MAP).varint(sorted.size());
+        sorted.forEach((key, item) -> write(out.text(key), item, depth + 1));
+    }
+
+    private static void writeIndices(ByteWriter out, int length, int[] indices) {
+        PackedLongs.write(
+                out.varint(length), Arrays.stream(indices).asLongStream().toArray());
+    }
+
+    private static void writeDoubles(ByteWriter out, double[] values) {
+        int length = Math.multiplyExact(values.length, Double.BYTES);
+        int at = out.varint(values.length).reserve(length);
+        ByteBuffer.wrap(out.array(), at, length)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asDoubleBuffer()
+                .put(values);
+    }
+
+    private static @Nullable Object read(ByteReader in, int depth) {
+        if (depth > Limits.MAX_NESTING) {
+            throw new MalformedException("a value is nested more than " + Limits.MAX_NESTING + " deep");
+        }
+        int tag = in.u8();
+        return switch (tag) {
+            case NULL -> null;
+            case FALSE -> false;
+            case TRUE -> true;
+            case LONG -> in.signed();
+            case DOUBLE -> Double.longBitsToDouble(in.i64());
+            case TEXT -> in.text();
+            case BYTES -> in.blob();
+            case LONGS -> PackedLongs.read(in);
+            case DOUBLES -> readDoubles(in);
+            case SPARSE_LONGS, SPARSE_DOUBLES -> readSparse(in, tag);
+            case LIST -> {
+                List<@Nullable Object> list = new ArrayList<>();
+                for (int left = in.count(); left > 0; left--) {
+                    list.add(read(in, depth + 1));
+                }
+                yield list;
+            }
+            case MAP -> {
+                Map<String, @Nullable Object> map = new LinkedHashMap<>();
+                for (int left = in.count(); left > 0; left--) {
+                    map.put(in.text(), read(in, depth + 1));
+                }
+                yield map;
+            }
+            default -> throw new MalformedException("unknown value tag " + tag);
+        };
+    }
+
+    private static double[] readDoubles(ByteReader in) {
+        int count = in.upTo(Limits.MAX_VECTOR_LENGTH);
+        ByteBuffer source = ByteBuffer.wrap(in.array(), in.skip(count * Double.BYTES), count * Double.BYTES);
+        double[] values = new double[count];
+        source.order(ByteOrder.LITTLE_ENDIAN).asDoubleBuffer().get(values);
+        return values;
+    }
+
+    private static Object readSparse(ByteReader in, int tag) {
+        int length = in.upTo(Limits.MAX_VECTOR_LENGTH);
+        try {
+            int[] indices = Arrays.stream(PackedLongs.read(in))
+                    .mapToInt(Math::toIntExact)
+                    .toArray();
+            return tag == SPARSE_LONGS
+                    ? new SparseLongs(length, indices, PackedLongs.read(in))
+                    : new SparseDoubles(length, indices, readDoubles(in));
+        } catch (IllegalArgumentException | ArithmeticException e) {
+            throw new MalformedException("bad sparse vector: " + e.getMessage());
+        }
+    }
+
+    static void checkSparse(int length, int[] indices, int valueCount) {
+        if (length < 0 || indices.length != valueCount) {
+            throw new IllegalArgumentException(
+                    indices.length + " indices, " + valueCount + " values, length " + length);
+        }
+        int previous = -1;
+        for (int index : indices) {
+            if (index <= previous || index >= length) {
+                throw new IllegalArgumentException("indices must rise from 0 and stay below " + length + ": " + index);
+            }
+            previous = index;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.muster.state;
+
+import io.muster.protocol.CallView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one group replicates: objects, call records, waiters and namespaces. It is deterministic: the same
+ * {@link #advance}, {@link #apply} and {@link #splitOff} calls give the same answers and digest, whether or not the
+ * state was restored from an image on the way. One thread owns it. No call's bytes can make it throw.
+ */
+public interface GroupState {
+    /** The first slot owned, which is the group's id. */
+    int start();
+
+    /** The first slot past those owned. */
+    int end();
+
+    /**
+     * Moves the group's clock on, ends waits whose limits have passed and forgets a bounded number of idle clients.
+     *
+     * @param elapsedMillis how long the group has had a primary since the last advance
+     * @param clusterTime the primary's reading of the clock that stamps come from
+     */
+    void advance(long elapsedMillis, long clusterTime, Replies replies);
+
+    /** Group time until {@link #advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
+    long millisUntilDue();
+
+    /** The highest cluster time that {@link #advance} has been given. */
+    long clusterTime();
+
+    /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
+    void apply(CallView call, int origin, long tag, boolean full, Replies replies);
+
+    /** Runs a call that {@link CallView#isRead() skips the log}. It changes nothing. */
+    void read(CallView call, int origin, long tag, Replies replies);
+
+    /**
+     * Answers a retry from its record, or points its wait at the new return address, and changes nothing that is
+     * replicated. Returns false if the call has to go through the log.
+     */
+    boolean answerRetry(CallView call, int origin, long tag, Replies replies);
+
+    /** Gives up the slots from {@code slot} on, with their objects, records and waiters. No image may be open. */
+    GroupState splitOff(int slot);
+
+    /** Opens an image of the state as it is now, in about constant time. Only one may be open. */
+    Image freeze();
+
+    /** An estimate of the heap held, in constant time. */
+    long bytes();
+
+    long objectCount();
+
+    long waiterCount();
+
+    /** The state at one instant, written out a little at a time between calls. */
+    interface Image {
+        /** The next chunk, made in well under a millisecond, or null after the last, which closes the image. */
+        byte @Nullable [] nextChunk();
+
+        /** Once closed by its last chunk: a hash that is equal on replicas frozen at the same point. */
+        long digest();
+
+        /** Closes the image early. */
+        void abandon();
+    }
+
+    /** Rebuilds a state from an image's chunks, in order. Throws {@link MalformedException} on other bytes. */
+    interface Restorer {
+        void add(byte[] chunk);
+
+        GroupState finish();
+    }
+
+    /** Makes states that know a set of object types. */
+    interface Factory {
+        GroupState empty(int start, int end);
+
+        Restorer restorer();
+    }
+}

@@ -1,0 +1,19 @@
+package io.muster.state;
+
+/** Where a group's answers go. A call's return address is the relay it came from (origin) and its tag there. */
+public interface Replies {
+    /** For backups, which apply calls but answer nobody. */
+    Replies NONE = new Replies() {
+        @Override
+        public void send(int origin, long tag, byte[] result) {}
+
+        @Override
+        public void send(int origin, long tag, long value) {}
+    };
+
+    /** The result is a status code and then a value or message. It never changes, and equal arrays are sent once. */
+    void send(int origin, long tag, byte[] result);
+
+    /** A successful result that is one long. */
+    void send(int origin, long tag, long value);
+}

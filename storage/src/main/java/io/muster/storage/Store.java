@@ -1,0 +1,112 @@
+package io.muster.storage;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Consumer;
+
+/**
+ * A node's durable data: one write-ahead log shared by all groups, and their snapshots. One thread calls it and never
+ * waits for the disk. Writes become durable in the order they were made, and a crash keeps a prefix of them. A failed
+ * write or sync is never retried: it stops the node.
+ */
+public interface Store {
+    /** What a previous run left. Call it once, before any write. */
+    Contents load();
+
+    /**
+     * Names the unbroken history that this disk is known to be the latest state of. It is the same as in the last run
+     * only if the disk provably holds all that run synced; otherwise it is new and random. Never 0.
+     */
+    long lineage();
+
+    /** Adds an entry to a group's log, in place of any at this index or later. The array is never changed. */
+    void append(int group, long index, long term, byte[] entry);
+
+    /** Replaces a small record that is kept for ever. Keys from 0 up are groups; negative keys are the node's. */
+    void saveRecord(int key, byte[] record);
+
+    SnapshotWriter beginSnapshot(int group);
+
+    /**
+     * Makes a finished snapshot the group's base, in order with the other writes. Entries up to {@code index} are
+     * dropped, and later ones too unless {@code keepLater}. The old snapshot is deleted once this is durable.
+     */
+    void adopt(int group, SnapshotWriter finished, long index, boolean keepLater);
+
+    /** Drops a group's entries and snapshot, in order with the other writes. Its record stays. */
+    void erase(int group);
+
+    /** Rises with every write. What has been written so far is durable once {@link #synced()} reaches this. */
+    long written();
+
+    /** Changes only in tasks run on the calling thread. */
+    long synced();
+
+    /** Starts to sync what has been written. If a sync is under way, the next starts as soon as it ends. */
+    void flush();
+
+    /** Bytes written and not yet durable. */
+    long unsyncedBytes();
+
+    /** Bytes of log that a restart would read. */
+    long logBytes();
+
+    /** The size of the group's adopted snapshot, or 0. */
+    long snapshotBytes(int group);
+
+    /** Groups whose entries keep the oldest log file from being deleted, in rising order. */
+    int[] groupsPinningLog();
+
+    /** Ends the current log file early, so that snapshots can free it. */
+    void rollLog();
+
+    /** Free space on the disk, as of a recent look. */
+    long freeBytes();
+
+    /** Writes one snapshot in the background. */
+    interface SnapshotWriter {
+        /** The array is never changed. */
+        void write(byte[] chunk);
+
+        /** Bytes accepted and not yet written: the caller holds back while this is high. */
+        long backlogBytes();
+
+        /** Asks for the file to be made durable. */
+        void finish();
+
+        /** Whether the file is durable, so that it can be adopted. */
+        boolean isFinished();
+
+        /** Deletes the file, at any time before it is adopted. */
+        void abandon();
+    }
+
+    /** One entry of a group's log. */
+    record LoggedEntry(long index, long term, byte[] bytes) {}
+
+    /** The data found at the start. Damaged parts are left out, and {@link #damaged()} says so. */
+    interface Contents {
+        /** The latest record of each key. */
+        NavigableMap<Integer, byte[]> records();
+
+        /**
+         * Whether something that had been synced is unreadable or missing from the log. What is left is a prefix of
+         * what was written, or nothing. A torn last write is not damage. It stays set, across restarts, until a write
+         * made after this load is durable.
+         */
+        boolean damaged();
+
+        /** Feeds the group's snapshot to the consumer, chunk by chunk. Different groups may be read in parallel. */
+        SnapshotCondition readSnapshot(int group, Consumer<byte[]> chunks);
+
+        /** Hands over the group's entries after its snapshot, with consecutive indexes. */
+        List<LoggedEntry> takeEntries(int group);
+    }
+
+    /** How reading a snapshot went. */
+    enum SnapshotCondition {
+        ABSENT,
+        WHOLE,
+        DAMAGED
+    }
+}
