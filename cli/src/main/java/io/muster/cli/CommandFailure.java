@@ -1,0 +1,35 @@
+package io.muster.cli;
+
+/** Ends a command with one line on stderr and an exit status. */
+public final class CommandFailure extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public static final int REFUSED = 1;
+    public static final int WRONG_USAGE = 2;
+    public static final int NO_ANSWER = 3;
+
+    private final int exitStatus;
+
+    private CommandFailure(int exitStatus, String message) {
+        super(message);
+        this.exitStatus = exitStatus;
+    }
+
+    /** It did not happen, or a check failed. */
+    public static CommandFailure refused(String message) {
+        return new CommandFailure(REFUSED, message);
+    }
+
+    public static CommandFailure wrongUsage(String message) {
+        return new CommandFailure(WRONG_USAGE, message);
+    }
+
+    /** The outcome is unknown. */
+    public static CommandFailure noAnswer(String message) {
+        return new CommandFailure(NO_ANSWER, message);
+    }
+
+    public int exitStatus() {
+        return exitStatus;
+    }
+}

@@ -1,0 +1,65 @@
+package io.muster.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code muster} command. Each subcommand is a class of its own, listed here. */
+@Command(
+        name = "muster",
+        description = "A replicated store of live objects whose calls run exactly once.",
+        mixinStandardHelpOptions = true,
+        versionProvider = MusterCommand.Version.class,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        sortSynopsis = false,
+        usageHelpAutoWidth = true,
+        exitCodeListHeading = "%nExit status:%n",
+        exitCodeList = {
+            "0:done",
+            "1:refused, or a check failed",
+            "2:wrong usage",
+            "3:no answer in time, so the outcome is unknown"
+        },
+        subcommands = {
+            CommandLine.HelpCommand.class,
+        })
+public final class MusterCommand {
+    private MusterCommand() {}
+
+    public static void main(String[] arguments) {
+        System.exit(commandLine().execute(arguments));
+    }
+
+    static CommandLine commandLine() {
+        return new CommandLine(new MusterCommand())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Duration.class, Durations::parse)
+                .setExecutionExceptionHandler(MusterCommand::explain);
+    }
+
+    /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
+    private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        CommandFailure explained = switch (failure) {
+            case CommandFailure own -> own;
+            case IOException io -> CommandFailure.refused(io.toString());
+            case UncheckedIOException io -> CommandFailure.refused(String.valueOf(io.getCause()));
+            default -> throw failure;
+        };
+        command.getErr().println("muster: " + explained.getMessage());
+        return explained.exitStatus();
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"muster " + MusterCommand.class.getPackage().getImplementationVersion()};
+        }
+    }
+}
