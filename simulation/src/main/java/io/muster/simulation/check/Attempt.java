@@ -1,0 +1,50 @@
+package io.muster.simulation.check;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import org.jspecify.annotations.Nullable;
+
+/** One use of the client library: a request and what came back. The library's own retries are inside it. */
+public final class Attempt {
+    final String caller;
+    final Request request;
+    final long sent;
+    long answered = Call.NEVER;
+
+    @Nullable
+    Result result;
+
+    Attempt(String caller, Request request, long sent) {
+        this.caller = caller;
+        this.request = request;
+        this.sent = sent;
+    }
+
+    boolean ended(Status status) {
+        return result != null && result.status() == status;
+    }
+
+    /** Whether the caller was told that this attempt never reached its object. */
+    boolean wasTurnedAway() {
+        return ended(Status.NOT_SENT) || ended(Status.FULL);
+    }
+
+    /** Whether the result is the object's own answer. A dropped namespace hides what the call did in it. */
+    boolean isAnswered() {
+        return result != null
+                && result.status().outcome() != Status.Outcome.UNKNOWN
+                && !wasTurnedAway()
+                && !ended(Status.NO_NAMESPACE);
+    }
+
+    /** Whether every other attempt at the call must get this result too. A named party may wait again. */
+    boolean isFinal() {
+        return isAnswered() && !(ended(Status.WAIT_LIMIT) && request.isNamedArrival());
+    }
+
+    @Override
+    public String toString() {
+        return new Call(caller, request, sent, answered, result).toString();
+    }
+}

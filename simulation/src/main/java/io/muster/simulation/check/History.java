@@ -1,0 +1,135 @@
+package io.muster.simulation.check;
+
+import static java.util.Comparator.comparingLong;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.Model;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What clients sent and got back, in the order it happened, and the check of that against the promises. Each object
+ * must be linearizable (P1, P2, P4, P5), which makes them so together. Attempts that share an identity count as one
+ * call and must agree (P3). A namespace must end at one instant for all its objects.
+ */
+public final class History {
+    private final Map<Long, Namespace> namespaces = new TreeMap<>();
+    private long clock;
+
+    private static final class Namespace {
+        /** By identity. */
+        final Map<Object, List<Attempt>> calls = new LinkedHashMap<>();
+
+        long dropAsked = Call.NEVER;
+        long dropConfirmed = Call.NEVER;
+    }
+
+    /** The identity is a named client's name and number or step, or null for a call that nobody can make again. */
+    public Attempt sent(String caller, long namespace, @Nullable String identity, Request request) {
+        Attempt attempt = new Attempt(caller, request, ++clock);
+        namespace(namespace)
+                .calls
+                .computeIfAbsent(identity != null ? identity : attempt.sent, _ -> new ArrayList<>())
+                .add(attempt);
+        return attempt;
+    }
+
+    /** An attempt that is never answered has an unknown outcome. */
+    public void answered(Attempt attempt, Result result) {
+        if (attempt.result != null) {
+            throw new Violation("answered again, with " + result + ": " + attempt);
+        }
+        attempt.result = result;
+        attempt.answered = ++clock;
+    }
+
+    /** From now on the namespace may end: somebody asked for that, or gave it a time to live. */
+    public void dropAsked(long generation) {
+        Namespace namespace = namespace(generation);
+        namespace.dropAsked = Math.min(namespace.dropAsked, ++clock);
+    }
+
+    public void dropConfirmed(long generation) {
+        Namespace namespace = namespace(generation);
+        namespace.dropConfirmed = Math.min(namespace.dropConfirmed, ++clock);
+    }
+
+    private Namespace namespace(long generation) {
+        return namespaces.computeIfAbsent(generation, _ -> new Namespace());
+    }
+
+    /** Throws a {@link Violation} unless the history keeps every promise. */
+    public void check() {
+        namespaces.values().forEach(History::check);
+    }
+
+    private static void check(Namespace namespace) {
+        long end = latestEnd(namespace);
+        Map<String, List<Call>> byObject = new TreeMap<>();
+        for (List<Attempt> attempts : namespace.calls.values()) {
+            Call call = asOneCall(attempts);
+            if (call != null && call.sent() < end) {
+                byObject.computeIfAbsent(call.request().name(), _ -> new ArrayList<>())
+                        .add(call.endingBy(end));
+            } else if (call != null && call.result() != null) {
+                throw new Violation("ran although its namespace was gone by " + end + ": " + call);
+            }
+        }
+        byObject.values()
+                .forEach(calls -> Linearizability.check(
+                        Model.of(calls.getFirst().request().type()), calls));
+    }
+
+    /** The last instant at which the namespace can have ended. If any instant explains the history, this one does. */
+    private static long latestEnd(Namespace namespace) {
+        long end = namespace.dropConfirmed;
+        for (List<Attempt> attempts : namespace.calls.values()) {
+            for (Attempt attempt : attempts) {
+                if (attempt.ended(Status.NO_NAMESPACE)) {
+                    if (attempt.answered < namespace.dropAsked) {
+                        throw new Violation("nobody had dropped the namespace: " + attempt);
+                    }
+                    end = Math.min(end, attempt.answered);
+                }
+            }
+        }
+        return end;
+    }
+
+    /** Null if every attempt was turned away, so that the call must have had no effect. */
+    private static @Nullable Call asOneCall(List<Attempt> all) {
+        List<Attempt> attempts =
+                all.stream().filter(attempt -> !attempt.wasTurnedAway()).toList();
+        if (attempts.isEmpty()) {
+            return null;
+        }
+        Attempt first = attempts.getFirst();
+        List<Attempt> answered = attempts.stream()
+                .filter(attempts.size() == 1 ? Attempt::isAnswered : Attempt::isFinal)
+                .sorted(comparingLong(attempt -> attempt.answered))
+                .toList();
+        if (answered.isEmpty()) {
+            return new Call(first.caller, first.request, first.sent, Call.NEVER, null);
+        }
+        Attempt original = answered.getFirst();
+        for (Attempt repeat : answered) {
+            if (repeat.result != null && !repeat.result.equals(original.result)) {
+                throw new Violation("one call had two results:\n  " + original + "\n  " + repeat);
+            }
+        }
+        // A call that withdrew may have done so under the limit of any attempt.
+        Request request = attempts.stream()
+                .map(attempt -> attempt.request)
+                .filter(Request::hasWaitLimit)
+                .findFirst()
+                .orElse(first.request);
+        return new Call(first.caller, request, first.sent, original.answered, original.result);
+    }
+}

@@ -1,0 +1,57 @@
+package io.muster.simulation.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.muster.protocol.CallHeader;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a caller asks of an object. Numbers are longs and vectors are {@link Vector}s, so that requests compare. */
+public record Request(String type, String name, String method, List<@Nullable Object> arguments, long waitLimitMillis) {
+    private static final Set<String> READS = Set.of("get", "size", "all", "count", "status", "peek", "find");
+
+    public static Request of(String type, String name, String method, @Nullable Object... arguments) {
+        return new Request(
+                type,
+                name,
+                method,
+                Arrays.stream(arguments).map(Result::comparable).toList(),
+                CallHeader.NO_WAIT_LIMIT);
+    }
+
+    public Request withWaitLimit(long millis) {
+        return new Request(type, name, method, arguments, millis);
+    }
+
+    public boolean isRead() {
+        return READS.contains(method);
+    }
+
+    public boolean hasWaitLimit() {
+        return waitLimitMillis != CallHeader.NO_WAIT_LIMIT;
+    }
+
+    /** Whether this is a barrier's await that names its party and round. */
+    public boolean isNamedArrival() {
+        return type.equals("barrier") && arguments.size() == 3;
+    }
+
+    Object argument(int index) {
+        return requireNonNull(arguments.get(index));
+    }
+
+    long number(int index) {
+        return (Long) argument(index);
+    }
+
+    String text(int index) {
+        return (String) argument(index);
+    }
+
+    @Override
+    public String toString() {
+        return type + " " + name + " " + method + arguments + (hasWaitLimit() ? " for " + waitLimitMillis + " ms" : "");
+    }
+}

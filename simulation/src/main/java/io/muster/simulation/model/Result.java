@@ -1,0 +1,65 @@
+package io.muster.simulation.model;
+
+import static java.util.Objects.requireNonNull;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** How a call ended. An error's message is left out, since the promises say nothing of its words. */
+public record Result(Status status, @Nullable Object value) {
+    public static Result ok(@Nullable Object value) {
+        return new Result(Status.OK, comparable(value));
+    }
+
+    public static Result error(Status status) {
+        return new Result(status, null);
+    }
+
+    public static Result decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        Status status = Status.of(in.u8());
+        return status == Status.OK ? ok(Values.read(in)) : error(status);
+    }
+
+    public boolean isOk() {
+        return status == Status.OK;
+    }
+
+    public long number() {
+        return (Long) requireNonNull(value);
+    }
+
+    /** The value in a form whose {@code equals} compares contents. */
+    static @Nullable Object comparable(@Nullable Object value) {
+        return switch (value) {
+            case Integer number -> (long) number;
+            case long[] elements -> new Vector(elements);
+            case null, default -> convertInside(value, Result::comparable);
+        };
+    }
+
+    /** The value in the form that {@link Values} writes. */
+    public static @Nullable Object encodable(@Nullable Object value) {
+        return value instanceof Vector vector ? vector.elements() : convertInside(value, Result::encodable);
+    }
+
+    private static @Nullable Object convertInside(@Nullable Object value, UnaryOperator<@Nullable Object> convert) {
+        if (value instanceof Map<?, ?> map) {
+            Map<Object, @Nullable Object> converted = new TreeMap<>();
+            map.forEach((key, element) -> converted.put(key, convert.apply(element)));
+            return converted;
+        }
+        return value instanceof List<?> list ? list.stream().map(convert).toList() : value;
+    }
+
+    @Override
+    public String toString() {
+        return isOk() ? String.valueOf(value) : status.name();
+    }
+}

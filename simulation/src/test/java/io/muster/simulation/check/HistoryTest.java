@@ -1,0 +1,190 @@
+package io.muster.simulation.check;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import io.muster.simulation.model.Vector;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each story is good up to its last line, and bad from there. */
+class HistoryTest {
+    private static final long RUN = 7;
+    private static final Request ADD = Request.of("counter", "trees", "add", 1);
+    private static final Request GET = Request.of("counter", "trees", "get");
+    private static final Request AWAIT = Request.of("barrier", "step", "await", 2);
+
+    private final History history = new History();
+
+    @Test
+    void overlappingCallsTakeEitherOrderButNeverTheSameValue() {
+        Attempt first = send(ADD);
+        Attempt second = send(ADD);
+        Attempt third = send(ADD);
+        answer(first, 2);
+        answer(second, 1);
+        isBrokenBy(() -> answer(third, 2), "not linearizable");
+    }
+
+    @Test
+    void aReadMustSeeWhatWasAnsweredBeforeIt() {
+        Attempt early = send(GET);
+        call(ADD, 1);
+        answer(early, 0);
+        isBrokenBy(() -> call(GET, 0), "not linearizable");
+    }
+
+    @Test
+    void anUnknownCallHappensLateOrNeverButNotTwice() {
+        send(ADD);
+        call(GET, 0);
+        call(GET, 1);
+        isBrokenBy(() -> call(GET, 2), "not linearizable");
+    }
+
+    @Test
+    void anUnknownCallThatWasSeenStays() {
+        fail(send(ADD), Status.EXPIRED);
+        call(GET, 1);
+        isBrokenBy(() -> call(GET, 0), "not linearizable");
+    }
+
+    @Test
+    void aCallThatDidNotHappenLeavesNoTrace() {
+        fail(send(ADD), Status.NOT_SENT);
+        fail(send(ADD), Status.FULL);
+        isBrokenBy(() -> call(GET, 1), "not linearizable");
+    }
+
+    @Test
+    void aRerunGetsTheOriginalResult() {
+        answer(history.sent("ada", RUN, "ada#0", ADD), 1);
+        answer(history.sent("rerun", RUN, "ada#0", ADD), 1);
+        isBrokenBy(() -> answer(history.sent("rerun", RUN, "ada#0", ADD), 2), "two results");
+    }
+
+    @Test
+    void unansweredAttemptsAtOneCallCountOnce() {
+        history.sent("ada", RUN, "ada#0", ADD);
+        history.sent("rerun", RUN, "ada#0", ADD);
+        call(GET, 1);
+        isBrokenBy(() -> call(GET, 2), "not linearizable");
+    }
+
+    @Test
+    void aLostMergeIsFound() {
+        Request merge = Request.of("map", "stats", "merge", "root", Vector.of(1, 2));
+        Request all = Request.of("map", "stats", "all");
+        call(merge, null);
+        call(all, Map.of("root", Vector.of(1, 2)));
+        call(merge, null);
+        isBrokenBy(() -> call(all, Map.of("root", Vector.of(1, 2))), "not linearizable");
+    }
+
+    @Test
+    void aBarrierMustNotOpenBeforeTheLastPartyIsSent() {
+        Attempt ada = send(AWAIT);
+        call(AWAIT, 0);
+        answer(ada, 0);
+        isBrokenBy(
+                () -> {
+                    call(AWAIT, 1);
+                    call(AWAIT, 1);
+                },
+                "not linearizable");
+    }
+
+    @Test
+    void partiesReleasedTogetherSeeOneRound() {
+        Attempt ada = send(AWAIT);
+        call(AWAIT, 0);
+        isBrokenBy(() -> answer(ada, 1), "not linearizable");
+    }
+
+    @Test
+    void aPartyThatWithdrewDoesNotCount() {
+        fail(send(AWAIT.withWaitLimit(5)), Status.WAIT_LIMIT);
+        isBrokenBy(() -> call(AWAIT, 0), "not linearizable");
+    }
+
+    @Test
+    void aNamedPartyCountsOnceHoweverOftenItArrives() {
+        Request ada = Request.of("barrier", "step", "await", 2, "ada", 0);
+        send(ada);
+        isBrokenBy(() -> call(ada, 0), "not linearizable");
+    }
+
+    @Test
+    void aLatchOpensOnlyAtZero() {
+        call(Request.of("latch", "done", "init", 2), true);
+        Attempt waiter = send(Request.of("latch", "done", "await"));
+        call(Request.of("latch", "done", "count-down", "ada"), 1);
+        call(Request.of("latch", "done", "count-down", "ada"), 1);
+        isBrokenBy(() -> answer(waiter, null), "not linearizable");
+    }
+
+    @Test
+    void aDeletedValueDoesNotReleaseItsWaiters() {
+        Attempt first = send(Request.of("value", "model", "await"));
+        Attempt second = send(Request.of("value", "model", "await"));
+        call(Request.of("value", "model", "delete"), true);
+        fail(first, Status.DELETED);
+        isBrokenBy(() -> answer(second, 5), "not linearizable");
+    }
+
+    @Test
+    void aQueueHandsOutEachItemOnce() {
+        Attempt first = send(Request.of("queue", "work", "take"));
+        Attempt second = send(Request.of("queue", "work", "take"));
+        send(Request.of("queue", "work", "put", 5));
+        answer(first, 5);
+        isBrokenBy(() -> answer(second, 5), "not linearizable");
+    }
+
+    @Test
+    void aNamespaceEndsAtOneInstantForAllItsObjects() {
+        history.dropAsked(RUN);
+        Attempt overlapping = send(ADD);
+        fail(send(Request.of("counter", "other", "get")), Status.NO_NAMESPACE);
+        answer(overlapping, 1);
+        isBrokenBy(() -> call(GET, 1), "namespace was gone");
+    }
+
+    @Test
+    void aConfirmedDropHasHappened() {
+        history.dropAsked(RUN);
+        history.dropConfirmed(RUN);
+        isBrokenBy(() -> call(GET, 0), "namespace was gone");
+    }
+
+    @Test
+    void aNamespaceDoesNotEndByItself() {
+        isBrokenBy(() -> fail(send(GET), Status.NO_NAMESPACE), "nobody had dropped");
+    }
+
+    private void isBrokenBy(Runnable ending, String complaint) {
+        assertThatCode(history::check).doesNotThrowAnyException();
+        ending.run();
+        assertThatThrownBy(history::check).isInstanceOf(Violation.class).hasMessageContaining(complaint);
+    }
+
+    private Attempt send(Request request) {
+        return history.sent("someone", RUN, null, request);
+    }
+
+    private void call(Request request, Object value) {
+        answer(send(request), value);
+    }
+
+    private void answer(Attempt attempt, Object value) {
+        history.answered(attempt, Result.ok(value));
+    }
+
+    private void fail(Attempt attempt, Status status) {
+        history.answered(attempt, Result.error(status));
+    }
+}
