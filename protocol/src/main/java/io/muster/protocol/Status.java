@@ -32,6 +32,8 @@ public enum Status {
     SUPERSEDED(33, Outcome.UNKNOWN),
     /** {@link #FULL} for a named client. It is not recorded, so the same number can succeed later. */
     NO_ROOM(34, Outcome.UNKNOWN),
+    /** Never on the wire: the client stopped waiting for a reply, at its deadline, an interrupt or its closing. */
+    NO_ANSWER(35, Outcome.UNKNOWN),
     /** The node did not pass this copy on: it is busy or starting, or a first attempt's stamp is stale. */
     NOT_SENT(64, Outcome.SEND_AGAIN),
     /** Between nodes only: the group is busy, or the namespace is sealed. */

@@ -1,0 +1,104 @@
+package io.muster.client;
+
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A shared cyclic barrier. Every {@code await} returns the round in which it was released, from 0. After a missed
+ * deadline or an interrupt the arrival still counts, and awaiting again resumes it.
+ */
+public final class Barrier extends SharedObject {
+    private final int parties;
+
+    Barrier(Caller caller, String name, int parties) {
+        super(caller, "barrier", name);
+        this.parties = parties;
+    }
+
+    private Barrier withDeadline(Duration deadline) {
+        return new Barrier(caller.withDeadline(deadline), name(), parties);
+    }
+
+    /** Arrives anonymously and waits for the other parties. */
+    public long await() {
+        return block(() -> awaitAsync());
+    }
+
+    public CompletableFuture<Long> awaitAsync() {
+        return waitFor(Long.class::cast, "await", parties);
+    }
+
+    /** Arrives anonymously, and withdraws after {@code limit} with a {@link DidNotHappenException} of {@link Status#WAIT_LIMIT}. */
+    public long await(Duration limit) {
+        return block(() -> awaitAsync(limit));
+    }
+
+    public CompletableFuture<Long> awaitAsync(Duration limit) {
+        return waitUpTo(limit, Long.class::cast, null, "await", parties);
+    }
+
+    /** Arrives as a named party, which counts once in {@code round} however often it arrives, and waits. */
+    public long await(String party, long round) {
+        return block(() -> awaitAsync(party, round));
+    }
+
+    public CompletableFuture<Long> awaitAsync(String party, long round) {
+        return waitFor(Long.class::cast, "await", parties, party, round);
+    }
+
+    /** Arrives as a party numbered from 0, so that {@link #status()} can list the missing ones, and waits. */
+    public long await(int party, long round) {
+        return block(() -> awaitAsync(party, round));
+    }
+
+    public CompletableFuture<Long> awaitAsync(int party, long round) {
+        return waitFor(Long.class::cast, "await", parties, party, round);
+    }
+
+    /** Arrives as a named party. Its arrival is never withdrawn, so {@code deadline} only ends this caller's waiting. */
+    public long await(String party, long round, Duration deadline) {
+        return block(() -> awaitAsync(party, round, deadline));
+    }
+
+    public CompletableFuture<Long> awaitAsync(String party, long round, Duration deadline) {
+        return withDeadline(deadline).awaitAsync(party, round);
+    }
+
+    /** Arrives as a numbered party. Its arrival is never withdrawn, so {@code deadline} only ends this caller's waiting. */
+    public long await(int party, long round, Duration deadline) {
+        return block(() -> awaitAsync(party, round, deadline));
+    }
+
+    public CompletableFuture<Long> awaitAsync(int party, long round, Duration deadline) {
+        return withDeadline(deadline).awaitAsync(party, round);
+    }
+
+    /** Returns {@code round}, {@code parties}, {@code waiting}, {@code arrived} and {@code missing}. */
+    public Map<String, Object> status() {
+        return block(() -> statusAsync());
+    }
+
+    public CompletableFuture<Map<String, Object>> statusAsync() {
+        return read(Results::map, "status");
+    }
+
+    /** Wakes every waiter with {@link Status#ABORTED}, and returns how many there were. */
+    public long abort() {
+        return block(() -> abortAsync());
+    }
+
+    public CompletableFuture<Long> abortAsync() {
+        return change(Long.class::cast, "abort");
+    }
+
+    /** Aborts, and tells the waiters why. */
+    public long abort(String reason) {
+        return block(() -> abortAsync(reason));
+    }
+
+    public CompletableFuture<Long> abortAsync(String reason) {
+        return change(Long.class::cast, "abort", reason);
+    }
+}

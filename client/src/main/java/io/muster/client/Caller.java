@@ -1,0 +1,75 @@
+package io.muster.client;
+
+import io.muster.client.engine.CallOptions;
+import io.muster.client.engine.Engine;
+import io.muster.client.engine.Request;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hands requests to a client's engine, and does all the blocking that the engine must not. */
+record Caller(Engine engine, CallOptions options) {
+    Caller with(CallOptions changed) {
+        return new Caller(engine, changed);
+    }
+
+    Caller withDeadline(Duration deadline) {
+        return with(options.withDeadline(deadline));
+    }
+
+    Caller withWaitLimit(Duration limit) {
+        return with(options.withWaitLimit(limit));
+    }
+
+    <T> Request<T> request(
+            Request.Kind kind,
+            Function<Object, T> convert,
+            String type,
+            String name,
+            String method,
+            @Nullable Object... arguments) {
+        return new Request<>(engine, options, kind, convert, type, name, method, arguments);
+    }
+
+    /** Blocks while the client's queue is full, if this thread may. */
+    <T> CompletableFuture<T> submit(Request<T> request) {
+        CompletableFuture<?> admitted = engine.submit(request);
+        if (admitted != null) {
+            awaitOrGiveUp(admitted, request);
+        }
+        return request;
+    }
+
+    <T> T block(Supplier<CompletableFuture<T>> call) {
+        if (!engine.mayBlock()) {
+            throw new IllegalStateException("a blocking call on Muster's I/O thread would wait for itself: "
+                    + "use the method's Async twin, or move the callback to another executor");
+        }
+        Request<T> request = (Request<T>) call.get();
+        awaitOrGiveUp(request, request);
+        try {
+            return request.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof RuntimeException failure) {
+                failure.fillInStackTrace(); // It was made on the I/O thread, whose stack tells the caller nothing.
+                throw failure;
+            }
+            throw e;
+        }
+    }
+
+    private void awaitOrGiveUp(CompletableFuture<?> event, Request<?> request) {
+        try {
+            event.get();
+        } catch (InterruptedException e) {
+            engine.giveUp(request, "the caller was interrupted");
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException ignored) {
+            // The request holds the failure.
+        }
+    }
+}

@@ -1,0 +1,302 @@
+package io.muster.client;
+
+import io.muster.client.engine.CallOptions;
+import io.muster.client.engine.Engine;
+import io.muster.client.engine.Environment;
+import io.muster.client.engine.Request;
+import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.Settings;
+import io.muster.client.net.SocketEnvironment;
+import io.muster.client.net.Tls;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of a Muster cluster. It is thread-safe, holds one connection, and retries and reconnects by itself: every
+ * call takes effect at most once.
+ *
+ * <pre>{@code
+ * try (Muster muster = Muster.connect("10.0.0.1:7400,10.0.0.2:7400")) {
+ *     long tree = muster.counter("trees").getAndIncrement();
+ *     muster.map("stats").merge("root", histogram);
+ *     muster.barrier("step", 6000).await();
+ * }
+ * }</pre>
+ *
+ * <p>Values are null, booleans, longs, doubles, strings, {@code byte[]}, {@code long[]}, {@code double[]}, sparse
+ * vectors, and lists and string-keyed maps of those. Futures complete on an I/O thread that other clients share, so
+ * their callbacks must be quick and must not block.
+ */
+public final class Muster implements AutoCloseable {
+    private final Caller caller;
+
+    private Muster(Caller caller) {
+        this.caller = caller;
+    }
+
+    /** Connects through any of {@code HOST:PORT[,HOST:PORT...]}, with default settings. */
+    public static Muster connect(String addresses) {
+        return builder().addresses(addresses).connect();
+    }
+
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    public Counter counter(String name) {
+        return new Counter(caller, name);
+    }
+
+    public SharedMap map(String name) {
+        return new SharedMap(caller, name);
+    }
+
+    public Latch latch(String name) {
+        return new Latch(caller, name);
+    }
+
+    public Barrier barrier(String name, int parties) {
+        return new Barrier(caller, name, parties);
+    }
+
+    public SharedValue value(String name) {
+        return new SharedValue(caller, name);
+    }
+
+    public SharedQueue queue(String name) {
+        return new SharedQueue(caller, name);
+    }
+
+    public SharedSemaphore semaphore(String name) {
+        return new SharedSemaphore(caller, name);
+    }
+
+    public Namespaces namespaces() {
+        return new Namespaces(caller);
+    }
+
+    /** Calls any method of any type, exactly once and within the client's deadline. */
+    public @Nullable Object call(String type, String name, String method, @Nullable Object... arguments) {
+        return caller.block(() -> callAsync(type, name, method, arguments));
+    }
+
+    public CompletableFuture<@Nullable Object> callAsync(
+            String type, String name, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.of(type, method), Results::anything, type, name, method, arguments));
+    }
+
+    /** Calls a method that only reads, and keeps no record: it uses none of a named client's numbers. */
+    public @Nullable Object read(String type, String name, String method, @Nullable Object... arguments) {
+        return caller.block(() -> readAsync(type, name, method, arguments));
+    }
+
+    public CompletableFuture<@Nullable Object> readAsync(
+            String type, String name, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.UNRECORDED, Results::anything, type, name, method, arguments));
+    }
+
+    /** Calls a method that may wait. It has no deadline unless one is asked for, and can be resumed like any wait. */
+    public @Nullable Object await(String type, String name, String method, @Nullable Object... arguments) {
+        return caller.block(() -> awaitAsync(type, name, method, arguments));
+    }
+
+    public CompletableFuture<@Nullable Object> awaitAsync(
+            String type, String name, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.WAIT, Results::anything, type, name, method, arguments));
+    }
+
+    /**
+     * Saves a named client's small state with its place in the program, which frees its earlier results. All earlier
+     * calls must have finished, and a rerun that gets here must save the same bytes.
+     */
+    public void checkpoint(byte[] state) {
+        caller.block(() -> checkpointAsync(state));
+    }
+
+    public CompletableFuture<Void> checkpointAsync(byte[] state) {
+        return caller.submit(Request.checkpoint(caller.engine(), caller.options(), state, Results::nothing));
+    }
+
+    /**
+     * Returns the state of a named client's last checkpoint, and numbers further calls from there. The program must
+     * carry on from just after the {@link #checkpoint} call that saved it.
+     */
+    public Optional<byte[]> resume() {
+        return caller.block(this::resumeAsync);
+    }
+
+    public CompletableFuture<Optional<byte[]>> resumeAsync() {
+        return caller.submit(Request.resume(caller.engine(), caller.options()));
+    }
+
+    /** A view of this named client for one call, which is known by {@code key} and not by its place in the program. */
+    public Muster step(String key) {
+        return new Muster(caller.with(caller.options().withStep(key)));
+    }
+
+    /** A view of this named client for one call, which has this number and leaves the client's own numbering alone. */
+    public Muster withSequence(long sequence) {
+        return new Muster(caller.with(caller.options().withSequence(sequence)));
+    }
+
+    /** A view of this client whose calls, waits too, stop waiting for an answer after {@code deadline}. */
+    public Muster withDeadline(Duration deadline) {
+        return new Muster(caller.withDeadline(deadline));
+    }
+
+    /** A view of this client whose waits are withdrawn by the cluster after {@code limit}. */
+    public Muster withWaitLimit(Duration limit) {
+        return new Muster(caller.withWaitLimit(limit));
+    }
+
+    /** Connects if need be, and completes once the client has a node and has found its namespace. */
+    public CompletableFuture<Void> ready() {
+        return caller.submit(Request.ready(caller.engine(), caller.options(), Results::nothing));
+    }
+
+    /** The id of the cluster that this client is bound to, once it knows one. */
+    public Optional<String> clusterId() {
+        return caller.engine().clusterId();
+    }
+
+    /** The address of the node that this client is connected to just now. */
+    public Optional<String> node() {
+        return caller.engine().node();
+    }
+
+    /** Closes the client and all its views. Calls without an answer fail; arrivals that were made still count. */
+    @Override
+    public void close() {
+        caller.engine().close();
+    }
+
+    /** Settings for clients. One builder can make many, but is not thread-safe. */
+    public static final class Builder {
+        private List<String> addresses = List.of("127.0.0.1:7400");
+        private Settings.Homes homes = Settings.Homes.ANY;
+        private String authToken = "";
+        private @Nullable String clientName;
+        private @Nullable String namespaceName;
+        private @Nullable Namespace namespace;
+        private Duration deadline = Duration.ofSeconds(30);
+        private long maxQueuedBytes = 64 << 20;
+        private @Nullable SSLContext tls;
+
+        private Builder() {}
+
+        /** Any live nodes, as {@code HOST:PORT[,HOST:PORT...]}. The default is {@code 127.0.0.1:7400}. */
+        public Builder addresses(String commaSeparated) {
+            return addresses(List.of(commaSeparated.split(",", -1)));
+        }
+
+        public Builder addresses(List<String> addresses) {
+            if (addresses.isEmpty()) {
+                throw new IllegalArgumentException("a client needs the address of at least one node");
+            }
+            List<String> stripped = new ArrayList<>();
+            for (String address : addresses) {
+                stripped.add(address.strip());
+            }
+            this.addresses = List.copyOf(stripped);
+            return this;
+        }
+
+        /** Goes to a node that was not given only when the given ones fail. By default clients spread over all. */
+        public Builder preferGivenAddresses() {
+            homes = Settings.Homes.PREFER_GIVEN;
+            return this;
+        }
+
+        /** Never goes to a node that was not given. With one address, that node answers every {@code $node} call. */
+        public Builder pinned() {
+            homes = Settings.Homes.ONLY_GIVEN;
+            return this;
+        }
+
+        /** Works in a namespace. Give workers its token: a bare name means whichever generation has it now. */
+        public Builder namespace(String nameOrToken) {
+            if (nameOrToken.contains("/")) {
+                return namespace(Namespace.parse(nameOrToken));
+            }
+            namespace = null;
+            namespaceName = nameOrToken;
+            return this;
+        }
+
+        public Builder namespace(Namespace namespace) {
+            this.namespace = namespace;
+            namespaceName = null;
+            return this;
+        }
+
+        /** Makes a named client: a rerun under this name that makes the same calls gets the original results. */
+        public Builder clientName(String name) {
+            clientName = name;
+            return this;
+        }
+
+        /** How long a call that is not a wait may go unanswered. The default is 30 seconds. */
+        public Builder deadline(Duration deadline) {
+            this.deadline = deadline;
+            return this;
+        }
+
+        public Builder authToken(String token) {
+            authToken = token;
+            return this;
+        }
+
+        /** Uses TLS, trusting the certificates in a PEM file. Host names are verified. */
+        public Builder tlsTrust(Path certificates) {
+            return tls(Tls.trusting(certificates));
+        }
+
+        /** Uses TLS. Host names are verified. */
+        public Builder tls(SSLContext context) {
+            tls = context;
+            return this;
+        }
+
+        /**
+         * How many bytes of calls may be unanswered, 64 MiB by default. Past that, further calls block their threads,
+         * or fail if they are made on an I/O thread.
+         */
+        public Builder maxQueuedBytes(long bytes) {
+            if (bytes <= 0) {
+                throw new IllegalArgumentException("maxQueuedBytes must be positive, not " + bytes);
+            }
+            maxQueuedBytes = bytes;
+            return this;
+        }
+
+        /** Makes a client and waits, up to its deadline, until it is {@link Muster#ready()}. */
+        public Muster connect() {
+            Muster muster = build();
+            try {
+                muster.caller.block(muster::ready);
+                return muster;
+            } catch (RuntimeException e) {
+                muster.close();
+                throw e;
+            }
+        }
+
+        /** Makes a client that connects when it is first used. */
+        public Muster build() {
+            return build(new SocketEnvironment(addresses, tls));
+        }
+
+        /** Internal: makes a client that runs on a simulator's time and network. */
+        public Muster build(Environment environment) {
+            Settings settings = new Settings(
+                    addresses, homes, authToken, clientName, namespaceName, namespace, deadline, maxQueuedBytes);
+            return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS));
+        }
+    }
+}

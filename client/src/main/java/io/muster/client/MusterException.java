@@ -1,0 +1,21 @@
+package io.muster.client;
+
+import io.muster.protocol.Status;
+
+/** A call failed. The two subclasses say whether it can have taken effect. */
+public abstract sealed class MusterException extends RuntimeException
+        permits DidNotHappenException, OutcomeUnknownException {
+    private static final long serialVersionUID = 1L;
+
+    private final Status status;
+
+    MusterException(Status status, String message) {
+        super(message);
+        this.status = status;
+    }
+
+    /** Why the call failed. */
+    public Status status() {
+        return status;
+    }
+}

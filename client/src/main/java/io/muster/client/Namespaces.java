@@ -1,0 +1,101 @@
+package io.muster.client;
+
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The cluster's namespaces, each of which scopes the objects and client names of one run. */
+public final class Namespaces {
+    private final Caller caller;
+
+    Namespaces(Caller caller) {
+        this.caller = caller;
+    }
+
+    /** Creates a namespace, or fails with {@link Status#FAILED} if the name is taken. */
+    public Namespace create(String name) {
+        return caller.block(() -> createAsync(name));
+    }
+
+    public CompletableFuture<Namespace> createAsync(String name) {
+        return call(Kind.CHANGE, generation -> namespace(name, generation), "create", checked(name));
+    }
+
+    /** Creates a namespace that is dropped after {@code ttl}. */
+    public Namespace create(String name, Duration ttl) {
+        return caller.block(() -> createAsync(name, ttl));
+    }
+
+    public CompletableFuture<Namespace> createAsync(String name, Duration ttl) {
+        return call(Kind.CHANGE, generation -> namespace(name, generation), "create", checked(name), ttl.toMillis());
+    }
+
+    /** Returns the namespace that has this name now. */
+    public Optional<Namespace> find(String name) {
+        return caller.block(() -> findAsync(name));
+    }
+
+    public CompletableFuture<Optional<Namespace>> findAsync(String name) {
+        return call(Kind.READ, found -> Optional.ofNullable(found).map(it -> namespace(name, it)), "find", name);
+    }
+
+    /** Frees everything in the namespace that has this name now, wakes its waiters, and says whether it existed. */
+    public boolean drop(String name) {
+        return caller.block(() -> dropAsync(name));
+    }
+
+    public CompletableFuture<Boolean> dropAsync(String name) {
+        return call(Kind.CHANGE, Boolean.class::cast, "drop", name);
+    }
+
+    /** Drops this generation only, never a later namespace of the same name. */
+    public boolean drop(Namespace namespace) {
+        return caller.block(() -> dropAsync(namespace));
+    }
+
+    public CompletableFuture<Boolean> dropAsync(Namespace namespace) {
+        return caller.submit(caller.request(
+                        Kind.CHANGE,
+                        Boolean.class::cast,
+                        "$namespaces",
+                        "all",
+                        "drop",
+                        namespace.name(),
+                        namespace.generation())
+                .onlyIn(namespace.clusterId()));
+    }
+
+    /** Returns all namespaces. */
+    public List<Namespace> list() {
+        return caller.block(this::listAsync);
+    }
+
+    public CompletableFuture<List<Namespace>> listAsync() {
+        return call(Kind.READ, this::namespaces, "list");
+    }
+
+    private <T> CompletableFuture<T> call(Kind kind, Function<Object, T> convert, String method, Object... arguments) {
+        return caller.submit(caller.request(kind, convert, "$namespaces", "all", method, arguments));
+    }
+
+    private List<Namespace> namespaces(Object generations) {
+        return Results.map(generations).entrySet().stream()
+                .map(entry -> namespace(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    private Namespace namespace(String name, Object generation) {
+        return new Namespace(caller.engine().clusterId().orElseThrow(), name, (Long) generation);
+    }
+
+    private static String checked(String name) {
+        if (name.contains("/")) {
+            throw new IllegalArgumentException("a namespace's name cannot hold '/', which marks a token: " + name);
+        }
+        return name;
+    }
+}

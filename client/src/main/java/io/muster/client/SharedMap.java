@@ -1,0 +1,189 @@
+package io.muster.client;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shared map from text to values. Numbers, and dense or sparse vectors of them, can be merged into what is there.
+ * Integer sums are exact; floating sums depend on the order in which merges arrive.
+ */
+public final class SharedMap extends SharedObject {
+    /** How a merge combines two numbers, or two vectors element by element. */
+    public enum Merge {
+        SUM,
+        MIN,
+        MAX;
+
+        private final String wireName = name().toLowerCase(Locale.ROOT);
+    }
+
+    /** Some entries, and what to pass for the following page: null after the last. */
+    public record Page(
+            Map<String, Object> entries, @Nullable String next) {
+        private static Page of(Object result) {
+            List<?> pair = (List<?>) result;
+            return new Page(Results.map(pair.get(0)), (String) pair.get(1));
+        }
+    }
+
+    SharedMap(Caller caller, String name) {
+        super(caller, "map", name);
+    }
+
+    /** Returns the key's value, or null. */
+    public @Nullable Object get(String key) {
+        return block(() -> getAsync(key));
+    }
+
+    public CompletableFuture<@Nullable Object> getAsync(String key) {
+        return read(Results::anything, "get", key);
+    }
+
+    /** Returns the key's vector of longs, or null. */
+    public long @Nullable [] getLongs(String key) {
+        return block(() -> getLongsAsync(key));
+    }
+
+    public CompletableFuture<long @Nullable []> getLongsAsync(String key) {
+        return read(long[].class::cast, "get", key);
+    }
+
+    /** Returns the key's vector of doubles, or null. */
+    public double @Nullable [] getDoubles(String key) {
+        return block(() -> getDoublesAsync(key));
+    }
+
+    public CompletableFuture<double @Nullable []> getDoublesAsync(String key) {
+        return read(double[].class::cast, "get", key);
+    }
+
+    /** Stores the value and returns the one that was there, or null. */
+    public @Nullable Object put(String key, Object value) {
+        return block(() -> putAsync(key, value));
+    }
+
+    public CompletableFuture<@Nullable Object> putAsync(String key, Object value) {
+        return change(Results::anything, "put", key, value);
+    }
+
+    /** Stores the value without fetching the old one, and says whether the key is new. */
+    public boolean set(String key, Object value) {
+        return block(() -> setAsync(key, value));
+    }
+
+    public CompletableFuture<Boolean> setAsync(String key, Object value) {
+        return change(Boolean.class::cast, "set", key, value);
+    }
+
+    /** Stores the value and returns null, unless there is one already, which it returns. */
+    public @Nullable Object putIfAbsent(String key, Object value) {
+        return block(() -> putIfAbsentAsync(key, value));
+    }
+
+    public CompletableFuture<@Nullable Object> putIfAbsentAsync(String key, Object value) {
+        return change(Results::anything, "put-if-absent", key, value);
+    }
+
+    /** Removes the key and returns its value, or null. */
+    public @Nullable Object remove(String key) {
+        return block(() -> removeAsync(key));
+    }
+
+    public CompletableFuture<@Nullable Object> removeAsync(String key) {
+        return change(Results::anything, "remove", key);
+    }
+
+    /** Stores the value if the key holds {@code expected}, and says whether it did. Null stands for an absent key. */
+    public boolean compareAndSet(String key, @Nullable Object expected, @Nullable Object value) {
+        return block(() -> compareAndSetAsync(key, expected, value));
+    }
+
+    public CompletableFuture<Boolean> compareAndSetAsync(
+            String key, @Nullable Object expected, @Nullable Object value) {
+        return change(Boolean.class::cast, "compare-and-set", key, expected, value);
+    }
+
+    /** Returns the number of keys. */
+    public long size() {
+        return block(() -> sizeAsync());
+    }
+
+    public CompletableFuture<Long> sizeAsync() {
+        return read(Long.class::cast, "size");
+    }
+
+    /** Returns everything at one instant. A map too large for one result must be read with {@link #page}. */
+    public Map<String, Object> all() {
+        return block(() -> allAsync());
+    }
+
+    public CompletableFuture<Map<String, Object>> allAsync() {
+        return read(Results::map, "all");
+    }
+
+    /** Returns up to {@code limit} entries. {@code after} is null at first, and then {@link Page#next()}. */
+    public Page page(@Nullable String after, int limit) {
+        return block(() -> pageAsync(after, limit));
+    }
+
+    public CompletableFuture<Page> pageAsync(@Nullable String after, int limit) {
+        return read(Page::of, "page", after, limit);
+    }
+
+    /** Adds a number or a vector to the key's value. */
+    public void merge(String key, Object value) {
+        block(() -> mergeAsync(key, value));
+    }
+
+    public CompletableFuture<Void> mergeAsync(String key, Object value) {
+        return change(Results::nothing, "merge", key, value);
+    }
+
+    /** Combines a number or a vector with the key's value. */
+    public void merge(String key, Object value, Merge how) {
+        block(() -> mergeAsync(key, value, how));
+    }
+
+    public CompletableFuture<Void> mergeAsync(String key, Object value, Merge how) {
+        return change(Results::nothing, "merge", key, value, how.wireName);
+    }
+
+    /** Adds each value to its key's: all of them or none. */
+    public void mergeAll(Map<String, ?> values) {
+        block(() -> mergeAllAsync(values));
+    }
+
+    public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values) {
+        return change(Results::nothing, "merge-all", values);
+    }
+
+    /** Combines each value with its key's: all of them or none. */
+    public void mergeAll(Map<String, ?> values, Merge how) {
+        block(() -> mergeAllAsync(values, how));
+    }
+
+    public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values, Merge how) {
+        return change(Results::nothing, "merge-all", values, how.wireName);
+    }
+
+    /** Adds a number or a vector to the key's value and returns the sum. */
+    public Object mergeAndGet(String key, Object value) {
+        return block(() -> mergeAndGetAsync(key, value));
+    }
+
+    public CompletableFuture<Object> mergeAndGetAsync(String key, Object value) {
+        return change(Results::anything, "merge-and-get", key, value);
+    }
+
+    /** Combines a number or a vector with the key's value and returns the result. */
+    public Object mergeAndGet(String key, Object value, Merge how) {
+        return block(() -> mergeAndGetAsync(key, value, how));
+    }
+
+    public CompletableFuture<Object> mergeAndGetAsync(String key, Object value, Merge how) {
+        return change(Results::anything, "merge-and-get", key, value, how.wireName);
+    }
+}

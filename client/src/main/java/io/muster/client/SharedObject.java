@@ -1,0 +1,71 @@
+package io.muster.client;
+
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handle on an object in the cluster, which comes into being on first use. Handles are cheap and thread-safe. Each
+ * blocking method has a twin, ending in {@code Async}, that returns a future.
+ */
+public abstract class SharedObject {
+    final Caller caller;
+    private final String type;
+    private final String name;
+
+    SharedObject(Caller caller, String type, String name) {
+        this.caller = caller;
+        this.type = type;
+        this.name = name;
+    }
+
+    public final String name() {
+        return name;
+    }
+
+    /** Deletes the object, wakes its waiters with {@link Status#DELETED}, and says whether it existed. */
+    public final boolean delete() {
+        return block(this::deleteAsync);
+    }
+
+    public final CompletableFuture<Boolean> deleteAsync() {
+        return change(Boolean.class::cast, "delete");
+    }
+
+    @Override
+    public final String toString() {
+        return type + " " + name;
+    }
+
+    final <T> T block(Supplier<CompletableFuture<T>> call) {
+        return caller.block(call);
+    }
+
+    final <T> CompletableFuture<T> read(Function<Object, T> convert, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.READ, convert, type, name, method, arguments));
+    }
+
+    final <T> CompletableFuture<T> change(Function<Object, T> convert, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.CHANGE, convert, type, name, method, arguments));
+    }
+
+    final <T> CompletableFuture<T> waitFor(Function<Object, T> convert, String method, @Nullable Object... arguments) {
+        return caller.submit(caller.request(Kind.WAIT, convert, type, name, method, arguments));
+    }
+
+    /** Without {@code atLimit} to give a result, reaching the limit is a failure. */
+    final <T> CompletableFuture<T> waitUpTo(
+            Duration limit,
+            Function<Object, T> convert,
+            @Nullable Supplier<T> atLimit,
+            String method,
+            @Nullable Object... arguments) {
+        return caller.submit(caller.withWaitLimit(limit)
+                .request(Kind.WAIT, convert, type, name, method, arguments)
+                .atWaitLimit(atLimit));
+    }
+}

@@ -1,0 +1,3 @@
+package io.muster.client.engine;
+
+final class Call {}

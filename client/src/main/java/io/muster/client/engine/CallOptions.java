@@ -1,0 +1,42 @@
+package io.muster.client.engine;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What a view of a client changes about its calls. A sequence of 0 leaves the numbering to the client. */
+public record CallOptions(
+        @Nullable Duration deadline, @Nullable Duration waitLimit, byte @Nullable [] step, long sequence) {
+    public static final CallOptions DEFAULTS = new CallOptions(null, null, null, 0);
+
+    public CallOptions withDeadline(Duration deadline) {
+        return new CallOptions(checkDeadline(deadline), waitLimit, step, sequence);
+    }
+
+    /** As in java.util.concurrent, a limit below zero means not to wait at all. */
+    public CallOptions withWaitLimit(Duration limit) {
+        return new CallOptions(deadline, limit.isNegative() ? Duration.ZERO : limit, step, sequence);
+    }
+
+    public CallOptions withStep(String key) {
+        return new CallOptions(deadline, waitLimit, Operations.name("a step key", key), 0);
+    }
+
+    public CallOptions withSequence(long sequence) {
+        if (sequence < 1) {
+            throw new IllegalArgumentException("sequence numbers start at 1, not " + sequence);
+        }
+        return new CallOptions(deadline, waitLimit, null, sequence);
+    }
+
+    /** Whether the caller chose the call's identity. */
+    boolean isExplicit() {
+        return step != null || sequence != 0;
+    }
+
+    static Duration checkDeadline(Duration deadline) {
+        if (deadline.isNegative() || deadline.isZero()) {
+            throw new IllegalArgumentException("a deadline must be positive, not " + deadline);
+        }
+        return deadline;
+    }
+}

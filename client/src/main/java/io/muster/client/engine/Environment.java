@@ -1,0 +1,27 @@
+package io.muster.client.engine;
+
+import java.util.random.RandomGenerator;
+
+/** One client's surroundings. No method may block, or call back into the engine before it returns. */
+public interface Environment {
+    /** A clock that never goes back. */
+    long nanoTime();
+
+    RandomGenerator random();
+
+    /** Starts to open a connection. Frames can be sent at once, and a failure is reported to the listener. */
+    Link open(String address, Link.Listener listener);
+
+    /** Runs {@code tick} once the clock has reached {@code nanos}. An earlier request may be dropped, or kept. */
+    void wakeAt(long nanos, Runnable tick);
+
+    /** Asked once. Clients in one process share theirs. */
+    default Suspects suspects() {
+        return new Suspects();
+    }
+
+    /** Whether the current thread can wait for a reply without holding it up. */
+    default boolean mayBlock() {
+        return false;
+    }
+}

@@ -1,0 +1,64 @@
+package io.muster.client.engine;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes what a call asks for, and refuses what no node would take before it can use up a number. */
+final class Operations {
+    private Operations() {}
+
+    /** Throws {@link DidNotHappenException} if the call is too large or cannot be encoded. */
+    static byte[] encode(String type, String name, String method, @Nullable Object... arguments) {
+        ByteWriter out = new ByteWriter();
+        try {
+            out.blob(name("a type's name", type))
+                    .blob(name("an object's name", name))
+                    .blob(name("a method's name", method));
+            int start = out.size();
+            for (Object argument : arguments) {
+                checkSize("a vector's length", vectorLength(argument), Limits.MAX_VECTOR_LENGTH);
+                if (argument instanceof byte[] bytes) {
+                    checkSize("an argument's size in bytes", bytes.length, Limits.MAX_PAYLOAD_BYTES);
+                }
+                Values.write(out, argument);
+                checkSize("the arguments' size in bytes", out.size() - start, Limits.MAX_PAYLOAD_BYTES);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
+        }
+        return out.toArray();
+    }
+
+    static byte[] name(String what, String name) {
+        byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+        if (bytes.length == 0 || bytes.length > Limits.MAX_NAME_BYTES) {
+            throw new IllegalArgumentException(
+                    what + " must be 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + bytes.length);
+        }
+        return bytes;
+    }
+
+    private static int vectorLength(@Nullable Object argument) {
+        if (argument instanceof long[] longs) {
+            return longs.length;
+        } else if (argument instanceof double[] doubles) {
+            return doubles.length;
+        } else if (argument instanceof SparseLongs sparse) {
+            return sparse.length();
+        }
+        return argument instanceof SparseDoubles sparse ? sparse.length() : 0;
+    }
+
+    private static void checkSize(String what, int size, int limit) {
+        if (size > limit) {
+            throw new DidNotHappenException(Status.TOO_LARGE, what + " is " + size + ", over the limit of " + limit);
+        }
+    }
+}

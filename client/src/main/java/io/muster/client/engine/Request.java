@@ -1,0 +1,162 @@
+package io.muster.client.engine;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a caller asked for, and its future. Cancelling it, or failing it as {@link #orTimeout} does, has the effect of
+ * a missed deadline.
+ */
+public final class Request<T> extends CompletableFuture<T> {
+    /** How a request is recorded, timed and resumed. */
+    public enum Kind {
+        CHANGE,
+        /** Recorded only for a named client. */
+        READ,
+        UNRECORDED,
+        /** Has no deadline by default, and is resumed by an equal request after its caller gave up. */
+        WAIT,
+        /** A wait that keeps the default deadline. */
+        BOUNDED_WAIT,
+        CHECKPOINT,
+        RESUME,
+        /** Sends nothing, and succeeds when it could have been sent. */
+        READY;
+
+        /** The kind of a generic call. */
+        public static Kind of(String type, String method) {
+            if (type.equals(Operation.NODE_TYPE)) {
+                return UNRECORDED;
+            }
+            return switch (method) {
+                case "await", "take", "acquire" -> BOUNDED_WAIT;
+                default -> CHANGE;
+            };
+        }
+
+        boolean waits() {
+            return this == WAIT || this == BOUNDED_WAIT;
+        }
+    }
+
+    final CallOptions options;
+    final Kind kind;
+    private final Engine engine;
+    private final Function<Object, T> convert;
+    private @Nullable Supplier<T> atWaitLimit;
+
+    /** For a checkpoint, only its state: the rest depends on the number that it gets. */
+    byte[] operation = new byte[0];
+
+    boolean system;
+
+    @Nullable
+    String clusterId;
+
+    // Guarded by the engine.
+    @Nullable
+    Call call;
+
+    @Nullable
+    CompletableFuture<?> admitted;
+
+    long deadline;
+
+    @Nullable
+    Object value;
+
+    @Nullable
+    RuntimeException failure;
+
+    private Request(Engine engine, CallOptions options, Kind kind, Function<Object, T> convert) {
+        this.engine = engine;
+        this.options = options;
+        this.kind = kind;
+        this.convert = convert;
+    }
+
+    public Request(
+            Engine engine,
+            CallOptions options,
+            Kind kind,
+            Function<Object, T> convert,
+            String type,
+            String name,
+            String method,
+            @Nullable Object... arguments) {
+        this(engine, options, kind, convert);
+        try {
+            operation = Operations.encode(type, name, method, arguments);
+            system = type.charAt(0) == Operation.SYSTEM_PREFIX;
+        } catch (DidNotHappenException e) {
+            failure = e;
+        }
+    }
+
+    public static <T> Request<T> ready(Engine engine, CallOptions options, Function<Object, T> convert) {
+        return new Request<>(engine, options, Kind.READY, convert);
+    }
+
+    public static <T> Request<T> checkpoint(
+            Engine engine, CallOptions options, byte[] state, Function<Object, T> convert) {
+        Request<T> request = new Request<>(engine, options, Kind.CHECKPOINT, convert);
+        request.operation = state.clone();
+        return request;
+    }
+
+    public static Request<Optional<byte[]>> resume(Engine engine, CallOptions options) {
+        return new Request<>(
+                engine,
+                options,
+                Kind.RESUME,
+                saved -> Optional.ofNullable((List<?>) saved).map(pair -> (byte[]) pair.get(1)));
+    }
+
+    /** Gives a result, in place of a failure, for when the wait limit passes. */
+    public Request<T> atWaitLimit(@Nullable Supplier<T> result) {
+        atWaitLimit = result;
+        return this;
+    }
+
+    /** Refuses the request if the client turns out to be bound to another cluster. */
+    public Request<T> onlyIn(String clusterId) {
+        this.clusterId = clusterId;
+        return this;
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+        return completeExceptionally(new CancellationException()) || isCancelled();
+    }
+
+    /** Too late once the engine has an outcome: that outcome may have used up a number, so it must be delivered. */
+    @Override
+    public boolean completeExceptionally(Throwable cause) {
+        return engine.withdraw(this) && super.completeExceptionally(cause);
+    }
+
+    /** Runs the caller's callbacks, so the engine's lock must not be held. */
+    @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
+    void deliver() {
+        if (failure == null) {
+            try {
+                complete(convert.apply(value));
+            } catch (ClassCastException e) {
+                super.completeExceptionally(e);
+            }
+        } else if (atWaitLimit != null && failure instanceof MusterException e && e.status() == Status.WAIT_LIMIT) {
+            complete(atWaitLimit.get());
+        } else {
+            super.completeExceptionally(failure);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.muster.client.engine;
+
+import io.muster.client.Namespace;
+import io.muster.protocol.Frames;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a client was built with. A namespace is given by name, in full, or not at all. */
+public record Settings(
+        List<String> addresses,
+        Homes homes,
+        String authToken,
+        @Nullable String clientName,
+        @Nullable String namespaceName,
+        @Nullable Namespace namespace,
+        Duration deadline,
+        long maxQueuedBytes) {
+    private static final int MAX_TOKEN_BYTES = Frames.MAX_HELLO_BYTES - 16;
+
+    /** Which nodes a client may connect to. */
+    public enum Homes {
+        ANY,
+        PREFER_GIVEN,
+        ONLY_GIVEN
+    }
+
+    public Settings {
+        CallOptions.checkDeadline(deadline);
+        if (clientName != null) {
+            Operations.name("a client's name", clientName);
+        }
+        if (authToken.getBytes(StandardCharsets.UTF_8).length > MAX_TOKEN_BYTES) {
+            throw new IllegalArgumentException("an auth token can have " + MAX_TOKEN_BYTES + " bytes at most");
+        }
+    }
+}

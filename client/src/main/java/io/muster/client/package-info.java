@@ -1,0 +1,2 @@
+/** The Java client. Start at {@link io.muster.client.Muster}. */
+package io.muster.client;
