@@ -1,0 +1,140 @@
+package io.muster.objects;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedLongs;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.Arrays;
+import java.util.TreeMap;
+
+/**
+ * Checks an encoded value and rewrites it in the one form that all its encodings share: shortest varints, narrowest
+ * vectors, one NaN, keys in byte order. Stored values can then be compared and digested as bytes.
+ */
+final class Canonical {
+    /** Leaves room in a result for a page's key and cursor. */
+    static final int MAX_VALUE_BYTES = (16 << 20) + (32 << 10);
+
+    /** A page puts its values inside a map inside a list, and must still be readable. */
+    static final int MAX_NESTING = Limits.MAX_NESTING - 2;
+
+    private Canonical() {}
+
+    /** Reads a value, and returns a successful result that holds it. */
+    static byte[] result(ByteReader in) {
+        ByteWriter out = Results.begin(Math.min(in.remaining(), 1024) + 16);
+        copy(in, out, 0);
+        if (out.size() > MAX_VALUE_BYTES) {
+            throw new Refusal(
+                    Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
+        }
+        return out.toArray();
+    }
+
+    static Refusal repeated(Key key) {
+        String shown = new Key(key.bytes(), key.from(), key.from() + Math.min(key.length(), 100)).toString();
+        return new Refusal(Status.BAD_ARGUMENT, "a map holds the key '" + shown + "' twice");
+    }
+
+    private static void copy(ByteReader in, ByteWriter out, int depth) {
+        if (depth > MAX_NESTING) {
+            throw new Refusal(Status.TOO_LARGE, "a stored value may be nested at most " + MAX_NESTING + " deep");
+        }
+        int tag = in.u8();
+        out.u8(tag);
+        switch (tag) {
+            case Values.NULL, Values.FALSE, Values.TRUE -> {}
+            case Values.LONG -> out.signed(in.signed());
+            case Values.DOUBLE -> copyDouble(in, out);
+            case Values.TEXT -> Key.readAnyLength(in).writeTo(out);
+            case Values.BYTES -> {
+                int length = in.count();
+                out.varint(length).raw(in.array(), in.skip(length), length);
+            }
+            case Values.LONGS -> PackedLongs.write(out, PackedLongs.read(in));
+            case Values.DOUBLES -> copyDoubles(in, out);
+            case Values.SPARSE_LONGS, Values.SPARSE_DOUBLES -> copySparse(in, out, tag);
+            case Values.LIST -> {
+                int count = in.count();
+                out.varint(count);
+                for (int i = 0; i < count; i++) {
+                    copy(in, out, depth + 1);
+                }
+            }
+            case Values.MAP -> copyMap(in, out, depth);
+            default -> throw new MalformedException("unknown value tag " + tag);
+        }
+    }
+
+    private static void copyDouble(ByteReader in, ByteWriter out) {
+        out.i64(Double.doubleToLongBits(Double.longBitsToDouble(in.i64())));
+    }
+
+    private static void copyDoubles(ByteReader in, ByteWriter out) {
+        int count = in.upTo(Limits.MAX_VECTOR_LENGTH);
+        out.varint(count);
+        for (int i = 0; i < count; i++) {
+            copyDouble(in, out);
+        }
+    }
+
+    private static void copySparse(ByteReader in, ByteWriter out, int tag) {
+        Operand sparse = Operand.read(in, tag);
+        long[] indices = new long[sparse.count()];
+        Arrays.setAll(indices, sparse::indexAt);
+        PackedLongs.write(out.varint(sparse.length()), indices);
+        if (tag == Values.SPARSE_LONGS) {
+            long[] values = new long[sparse.count()];
+            Arrays.setAll(values, sparse::longAt);
+            PackedLongs.write(out, values);
+        } else {
+            out.varint(sparse.count());
+            for (int i = 0; i < sparse.count(); i++) {
+                out.i64(Double.doubleToLongBits(sparse.doubleAt(i)));
+            }
+        }
+    }
+
+    private static void copyMap(ByteReader in, ByteWriter out, int depth) {
+        int count = in.upTo(in.remaining() / 2);
+        out.varint(count);
+        // Grown as entries prove to be there, so that nested false counts cannot each reserve a large table.
+        int[] starts = new int[Math.min(count, 16) + 1];
+        boolean ordered = true;
+        Key previous = null;
+        for (int i = 0; i < count; i++) {
+            if (i + 1 == starts.length) {
+                starts = Arrays.copyOf(starts, Math.min(count, 2 * i) + 1);
+            }
+            starts[i] = out.size();
+            Key key = Key.readAnyLength(in);
+            ordered &= previous == null || previous.compareTo(key) < 0;
+            previous = key;
+            copy(in, key.writeTo(out), depth + 1);
+        }
+        starts[count] = out.size();
+        if (!ordered) {
+            sortEntries(out.array(), starts, count);
+        }
+    }
+
+    private static void sortEntries(byte[] bytes, int[] starts, int count) {
+        byte[] unsorted = Arrays.copyOfRange(bytes, starts[0], starts[count]);
+        TreeMap<Key, Integer> order = new TreeMap<>();
+        for (int i = 0; i < count; i++) {
+            Key key = Key.readAnyLength(new ByteReader(unsorted, starts[i] - starts[0], starts[i + 1] - starts[i]));
+            if (order.put(key, i) != null) {
+                throw repeated(key);
+            }
+        }
+        int at = starts[0];
+        for (int i : order.values()) {
+            int length = starts[i + 1] - starts[i];
+            System.arraycopy(unsorted, starts[i] - starts[0], bytes, at, length);
+            at += length;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.muster.objects;
+
+import static io.muster.objects.ObjectType.Effect.GROWS;
+import static io.muster.objects.ObjectType.Effect.READS;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Values;
+import java.util.Map;
+
+/** A worker's saved state. A run of the worker that has fallen behind cannot move it back. */
+final class Checkpoint implements LiveObject {
+    static final DeclaredType TYPE =
+            new DeclaredType("checkpoint", Checkpoint::new, Map.of("save", GROWS, "get", READS));
+
+    private long sequence = -1;
+    private byte[] result = Results.NULL;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "get" -> {
+                arguments.end();
+                call.complete(result);
+            }
+            case "save" -> {
+                long offered = arguments.integer("SEQUENCE", 0, Long.MAX_VALUE);
+                byte[] state = arguments.value("STATE");
+                arguments.end();
+                if (offered >= sequence) {
+                    sequence = offered;
+                    ByteWriter pair =
+                            Results.begin(state.length + 24).u8(Values.LIST).varint(2);
+                    result = Results.copyValue(state, pair.u8(Values.LONG).signed(offered))
+                            .toArray();
+                }
+                call.complete(Results.NULL);
+            }
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    @Override
+    public Saved save() {
+        long savedSequence = sequence;
+        byte[] savedResult = result;
+        return out -> {
+            out.signed(savedSequence).blob(savedResult);
+            return false;
+        };
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        sequence = part.signed();
+        result = part.blob();
+    }
+
+    @Override
+    public long bytes() {
+        return 48L + result.length;
+    }
+}

@@ -1,0 +1,100 @@
+package io.muster.objects;
+
+import static io.muster.objects.ObjectType.Effect.GROWS;
+import static io.muster.objects.ObjectType.Effect.READS;
+import static io.muster.objects.ObjectType.Effect.UPDATES;
+
+import io.muster.protocol.ByteReader;
+import java.util.Arrays;
+import java.util.Map;
+
+/** One value, which callers can wait for. Null stands for none. */
+final class LiveValue implements LiveObject {
+    static final DeclaredType TYPE = new DeclaredType(
+            "value", LiveValue::new, Map.of("get", READS, "set", GROWS, "compare-and-set", GROWS, "await", UPDATES));
+
+    private static final int VALUE = 1;
+    private static final int WAITER = 2;
+
+    private final Waiters waiters = new Waiters();
+    private byte[] result = Results.NULL;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "get" -> {
+                arguments.end();
+                call.complete(result);
+            }
+            case "set" -> {
+                byte[] value = arguments.value("VALUE");
+                arguments.end();
+                set(value, call);
+                call.complete(Results.NULL);
+            }
+            case "compare-and-set" -> {
+                boolean matches = Arrays.equals(arguments.value("EXPECTED"), result);
+                byte[] value = arguments.value("VALUE");
+                arguments.end();
+                if (matches) {
+                    set(value, call);
+                }
+                call.complete(Results.of(matches));
+            }
+            case "await" -> {
+                arguments.end();
+                if (isSet()) {
+                    call.complete(result);
+                } else {
+                    waiters.add(call.park());
+                }
+            }
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private boolean isSet() {
+        return !Arrays.equals(result, Results.NULL);
+    }
+
+    private void set(byte[] value, Context context) {
+        result = value;
+        if (isSet()) {
+            waiters.wakeAll(context, result);
+        }
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        waiters.remove(waiter);
+        return true;
+    }
+
+    @Override
+    public Saved save() {
+        byte[] saved = result;
+        return new Records().add(VALUE, 1, (out, index) -> out.blob(saved)).add(WAITER, waiters.toArray());
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        Records.read(part, tag -> {
+            switch (tag) {
+                case VALUE -> result = part.blob();
+                case WAITER -> waiters.add(part.varint());
+                default -> throw Records.unknown(tag);
+            }
+        });
+    }
+
+    @Override
+    public long bytes() {
+        return 40 + result.length + waiters.bytes();
+    }
+}

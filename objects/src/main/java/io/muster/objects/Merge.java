@@ -1,0 +1,121 @@
+package io.muster.objects;
+
+import io.muster.protocol.LittleEndian;
+
+/** The arithmetic of merges, in place on a long[] or double[]. Elements that a sparse vector leaves out are zeros. */
+enum Merge {
+    SUM,
+    MIN,
+    MAX;
+
+    /** Reads the optional OP argument. */
+    static Merge read(Arguments arguments) {
+        if (!arguments.hasMore()) {
+            return SUM;
+        }
+        String name = arguments.text("OP");
+        return switch (name) {
+            case "sum" -> SUM;
+            case "min" -> MIN;
+            case "max" -> MAX;
+            default -> throw arguments.bad("OP must be sum, min or max, not '" + name + "'");
+        };
+    }
+
+    /** The first element that this merge would overflow, or -1. */
+    int firstOverflow(Object elements, Operand operand) {
+        if (this != SUM || !(elements instanceof long[] longs)) {
+            return -1;
+        }
+        if (operand.width() < Long.BYTES && !operand.isSparse() && areFarFromOverflow(longs)) {
+            return -1;
+        }
+        for (int i = 0; i < operand.count(); i++) {
+            long old = longs[operand.indexAt(i)];
+            long added = operand.longAt(i);
+            long sum = old + added;
+            if (((old ^ sum) & (added ^ sum)) < 0) {
+                return operand.indexAt(i);
+            }
+        }
+        return -1;
+    }
+
+    void apply(Object elements, Operand operand) {
+        if (elements instanceof long[] longs) {
+            if (this == SUM) {
+                add(longs, operand);
+            } else {
+                choose(longs, operand);
+            }
+        } else if (this == SUM) {
+            add((double[]) elements, operand);
+        } else {
+            choose((double[]) elements, operand);
+        }
+    }
+
+    static void add(long[] sums, Operand operand) {
+        if (operand.isSparse()) {
+            for (int i = 0; i < operand.count(); i++) {
+                sums[operand.indexAt(i)] += operand.longAt(i);
+            }
+        } else {
+            addPacked(sums, operand.bytes(), operand.at(), operand.width());
+        }
+    }
+
+    /** Whether all lie within 2^62 of zero, so that adding 32 bits to any is safe. */
+    private static boolean areFarFromOverflow(long[] longs) {
+        long topBitsDiffer = 0;
+        for (long value : longs) {
+            topBitsDiffer |= value ^ (value << 1);
+        }
+        return topBitsDiffer >= 0;
+    }
+
+    private static void addPacked(long[] sums, byte[] bytes, int at, int width) {
+        switch (width) {
+            case 1 -> {
+                for (int i = 0; i < sums.length; i++) {
+                    sums[i] += bytes[at + i] & 0xFF;
+                }
+            }
+            case 2 -> {
+                for (int i = 0; i < sums.length; i++) {
+                    sums[i] += LittleEndian.getShort(bytes, at + 2 * i);
+                }
+            }
+            case 4 -> {
+                for (int i = 0; i < sums.length; i++) {
+                    sums[i] += LittleEndian.getInt(bytes, at + 4 * i);
+                }
+            }
+            default -> {
+                for (int i = 0; i < sums.length; i++) {
+                    sums[i] += LittleEndian.getLong(bytes, at + 8 * i);
+                }
+            }
+        }
+    }
+
+    private static void add(double[] sums, Operand operand) {
+        for (int i = 0; i < operand.count(); i++) {
+            sums[operand.indexAt(i)] += operand.doubleAt(i);
+        }
+    }
+
+    private void choose(long[] kept, Operand operand) {
+        for (int i = 0, given = 0; i < kept.length; i++) {
+            long offered = given < operand.count() && operand.indexAt(given) == i ? operand.longAt(given++) : 0;
+            kept[i] = this == MIN ? Math.min(kept[i], offered) : Math.max(kept[i], offered);
+        }
+    }
+
+    private void choose(double[] kept, Operand operand) {
+        for (int i = 0, given = 0; i < kept.length; i++) {
+            double offered = given < operand.count() && operand.indexAt(given) == i ? operand.doubleAt(given++) : 0;
+            kept[i] = this == MIN ? Math.min(kept[i], offered) : Math.max(kept[i], offered);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.muster.objects;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import java.util.ArrayDeque;
+import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
+
+/** A saved state made of runs of tagged records, cut into parts by size. What the writers read must not change. */
+final class Records implements LiveObject.Saved {
+    /** Small enough that writing a part holds up no call. */
+    static final int PART_BYTES = 64 << 10;
+
+    private static final int END = 0;
+
+    private final ArrayDeque<Run> runs = new ArrayDeque<>(4);
+    private int next;
+
+    private record Run(int tag, int count, ObjIntConsumer<ByteWriter> writer) {}
+
+    /** Passes each record's tag to a reader, which reads the rest of it. */
+    static void read(ByteReader part, IntConsumer reader) {
+        for (int tag = part.u8(); tag != END; tag = part.u8()) {
+            reader.accept(tag);
+        }
+    }
+
+    static MalformedException unknown(int tag) {
+        return new MalformedException("a saved object has a record with the unknown tag " + tag);
+    }
+
+    /** Adds records under a tag from 1. The writer is called once for each index, in order. */
+    Records add(int tag, int count, ObjIntConsumer<ByteWriter> writer) {
+        if (count > 0) {
+            runs.add(new Run(tag, count, writer));
+        }
+        return this;
+    }
+
+    /** Adds one record that is already written. */
+    Records add(int tag, ByteWriter record) {
+        return add(tag, 1, (out, index) -> out.raw(record.array(), 0, record.size()));
+    }
+
+    Records add(int tag, long[] numbers) {
+        return add(tag, numbers.length, (out, index) -> out.varint(numbers[index]));
+    }
+
+    @Override
+    public boolean writePart(ByteWriter out) {
+        int full = out.size() + PART_BYTES;
+        while (!runs.isEmpty() && out.size() < full) {
+            Run run = runs.element();
+            run.writer.accept(out.u8(run.tag), next++);
+            if (next == run.count) {
+                runs.remove();
+                next = 0;
+            }
+        }
+        out.u8(END);
+        return !runs.isEmpty();
+    }
+}
