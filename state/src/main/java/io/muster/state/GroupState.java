@@ -1,6 +1,7 @@
 package io.muster.state;
 
 import io.muster.protocol.CallView;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,9 @@ public interface GroupState {
     long objectCount();
 
     long waiterCount();
+
+    /** The few busiest objects since this was last asked, busiest first. It is a sample, and not replicated. */
+    List<HotObject> takeHottest();
 
     /** The state at one instant, written out a little at a time between calls. */
     interface Image {

@@ -1,0 +1,81 @@
+package io.muster.state;
+
+import io.muster.protocol.CallHeader;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/**
+ * What a group knows of one caller. A step is kept as a client of its own, whose name includes the step key and whose
+ * one call has number 0.
+ */
+final class Client extends Item {
+    /** Made of replicated fields only, so that a restored replica forgets in the same order. */
+    static final Comparator<Client> REVIEW_ORDER = (first, second) -> {
+        if (first.reviewAt != second.reviewAt) {
+            return Long.compare(first.reviewAt, second.reviewAt);
+        }
+        return first.key != second.key ? Long.compare(first.key, second.key) : Arrays.compare(first.name, second.name);
+    };
+
+    private static final int KIND_BITS = 2;
+    private static final int OVERHEAD_BYTES = 220;
+    private static final int BYTES_PER_RECORD = 48;
+
+    final long key;
+    Records records = new Records();
+    long floor;
+
+    /** Its parked calls, also those below the floor. */
+    int waits;
+
+    /** The highest stamp of its calls. */
+    long stamp;
+
+    /** The group time of its last call or release. */
+    long touchedAt;
+
+    /** When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. */
+    long reviewAt;
+
+    Client(int kind, byte[] name) {
+        super(name);
+        key = key(kind, name, 0, name.length);
+    }
+
+    /** The kind comes first, so that clients of different kinds never match. */
+    static long key(int kind, byte[] name, int offset, int length) {
+        return (long) kind << (Long.SIZE - 1 - KIND_BITS) | Hashes.of(name, offset, length) >>> (1 + KIND_BITS);
+    }
+
+    int kind() {
+        return (int) (key >>> (Long.SIZE - 1 - KIND_BITS));
+    }
+
+    boolean isGenerated() {
+        return kind() == CallHeader.GENERATED;
+    }
+
+    /** Whether a group would act the same had it never heard of this client. */
+    boolean isBlank() {
+        return !isGenerated() && floor == 0 && records.size() == 0;
+    }
+
+    Client copyWithoutCalls() {
+        Client copy = new Client(kind(), name);
+        copy.floor = floor;
+        copy.stamp = stamp;
+        copy.touchedAt = touchedAt;
+        copy.reviewAt = reviewAt;
+        return copy;
+    }
+
+    @Override
+    long bytes() {
+        return OVERHEAD_BYTES + name.length + records.size() * BYTES_PER_RECORD;
+    }
+
+    @Override
+    SavedItem save(long namespace) {
+        return new SavedClient(namespace, this);
+    }
+}

@@ -1,0 +1,156 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace's clients and their records, and the forgetting of those that have gone. */
+final class Clients {
+    private static final long MAX_REVIEW_STEP_MILLIS = 1000;
+    private static final int MIN_REVIEW_STEPS = 8;
+
+    final KeyTable<Client> table = new KeyTable<>();
+    final ResultPool results = new ResultPool();
+
+    private final long namespace;
+    private final Clocks clocks;
+    private final Images images;
+    private final PriorityQueue<Client> reviews = new PriorityQueue<>(Client.REVIEW_ORDER);
+
+    Clients(long namespace, Clocks clocks, Images images) {
+        this.namespace = namespace;
+        this.clocks = clocks;
+        this.images = images;
+    }
+
+    long bytes() {
+        return table.bytes() + results.bytes();
+    }
+
+    @Nullable
+    Client find(CallView call) {
+        if (call.kind() == CallHeader.STEP) {
+            return find(CallHeader.STEP, nameOf(call));
+        }
+        int offset = call.client().offset();
+        int length = call.client().length();
+        return table.find(Client.key(call.kind(), call.bytes(), offset, length), call.bytes(), offset, length);
+    }
+
+    @Nullable
+    Client find(int kind, byte[] name) {
+        return table.find(Client.key(kind, name, 0, name.length), name, 0, name.length);
+    }
+
+    Client create(CallView call) {
+        Client client = new Client(call.kind(), nameOf(call));
+        if (client.isGenerated()) {
+            client.reviewAt = reviewTime(clocks.forgetAfterMillis);
+        }
+        add(client);
+        heardFrom(client, call);
+        return client;
+    }
+
+    void add(Client client) {
+        images.markNew(client);
+        table.add(client.key, client);
+        if (client.isGenerated()) {
+            reviews.add(client);
+        }
+    }
+
+    /** Takes in a call's floor and stamp. The caller reweighs the client once it has dealt with the call. */
+    void heardFrom(Client client, CallView call) {
+        touch(client);
+        client.stamp = Math.max(client.stamp, call.stamp());
+        if (call.floor() > client.floor) {
+            client.floor = call.floor();
+            client.records.dropBelow(client.floor, results);
+        }
+    }
+
+    /** Records how a parked call ended, unless the client's floor has passed it. */
+    void released(Client client, long sequence, byte[] result, CallRecord scratch) {
+        touch(client);
+        client.waits--;
+        if (client.records.find(sequence, scratch)) {
+            scratch.setResult(result, results);
+            client.records.replace(scratch);
+        }
+    }
+
+    long nextReview() {
+        Client first = reviews.peek();
+        return first == null ? Clocks.NEVER : first.reviewAt;
+    }
+
+    /** Forgets the client whose review is due, or puts the review off until the client could have become idle. */
+    void reviewNext() {
+        Client client = reviews.remove();
+        images.beforeChange(namespace, client);
+        long idleMillis = Math.min(clocks.now - client.touchedAt, clocks.clusterTime - client.stamp);
+        if (client.waits == 0 && idleMillis >= clocks.forgetAfterMillis) {
+            clocks.horizon = Math.max(clocks.horizon, client.stamp + 1);
+            table.remove(client.key, client);
+            client.records.dropBelow(Long.MAX_VALUE, results);
+        } else {
+            client.reviewAt = reviewTime(clocks.forgetAfterMillis - (client.waits > 0 ? 0 : Math.max(0, idleMillis)));
+            reviews.add(client);
+        }
+    }
+
+    /** Copies every floor and stamp to {@code upper}, and moves there the records of the slots from the given one. */
+    void splitOff(int firstSlot, Clients upper) {
+        CallRecord record = new CallRecord();
+        IdentityHashMap<SharedResult, SharedResult> movedResults = new IdentityHashMap<>();
+        List<Client> all = new ArrayList<>();
+        table.forEach((client, key) -> all.add(client));
+        for (Client client : all) {
+            Client copy = client.copyWithoutCalls();
+            Records kept = new Records();
+            for (RecordPage page : client.records.pages()) {
+                for (int i = 0; i < page.size(); i++) {
+                    page.read(i, record);
+                    if (record.slot >= firstSlot && record.reference instanceof SharedResult shared) {
+                        results.release(shared);
+                        record.reference = upper.results.hold(
+                                movedResults.computeIfAbsent(shared, old -> new SharedResult(old.bytes, old.place)));
+                    }
+                    (record.slot >= firstSlot ? copy.records : kept).add(record);
+                }
+            }
+            client.records = kept;
+            table.reweigh(client.key, client);
+            if (client.isBlank()) {
+                table.remove(client.key, client);
+            }
+            if (!copy.isBlank()) {
+                upper.add(copy);
+            }
+        }
+    }
+
+    private void touch(Client client) {
+        images.beforeChange(namespace, client);
+        client.touchedAt = clocks.now;
+    }
+
+    /** Rounded up to a step, so that reviews come in batches and an idle group writes few entries for them. */
+    private long reviewTime(long delayMillis) {
+        long step = Math.clamp(clocks.forgetAfterMillis / MIN_REVIEW_STEPS, 1, MAX_REVIEW_STEP_MILLIS);
+        return Math.ceilDiv(clocks.now + delayMillis, step) * step;
+    }
+
+    private static byte[] nameOf(CallView call) {
+        byte[] client = call.client().toArray();
+        return call.kind() == CallHeader.STEP
+                ? new ByteWriter().blob(client).raw(call.step().toArray()).toArray()
+                : client;
+    }
+}

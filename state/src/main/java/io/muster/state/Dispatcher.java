@@ -1,0 +1,106 @@
+package io.muster.state;
+
+import io.muster.objects.ObjectType;
+import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.Refusal;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a call to its object, making or deleting that if need be. How the call ended is left in the host. */
+final class Dispatcher {
+    private final Types types;
+    private final Images images;
+    private final ObjectHost host;
+    private final HotSampler sampler;
+
+    Dispatcher(Types types, Images images, ObjectHost host, HotSampler sampler) {
+        this.types = types;
+        this.images = images;
+        this.host = host;
+        this.sampler = sampler;
+    }
+
+    /** Runs a call that has skipped the log. */
+    void read(@Nullable Namespace space, CallView call, int slot) {
+        try {
+            Types.Method method = types.methodOf(call);
+            if (method.effect() != Effect.READS) {
+                throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
+            }
+            StoredObject object = space == null ? null : find(space, keyOf(call, slot), call, method.type());
+            host.read(object == null ? create(call, method) : object, method.name(), call);
+        } catch (Refusal refusal) {
+            host.complete(refusal.result());
+        }
+    }
+
+    /** Runs a committed call. Returns false, having done nothing, if it needs room and the node is full. */
+    boolean apply(Namespace space, CallView call, int slot, boolean full, Replies replies) {
+        try {
+            Types.Method method = types.methodOf(call);
+            long key = keyOf(call, slot);
+            StoredObject found = find(space, key, call, method.type());
+            if (method.deletes()) {
+                delete(space, key, found, call, replies);
+            } else if (method.effect() == Effect.READS) {
+                host.read(found == null ? create(call, method) : found, method.name(), call);
+            } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
+                return false;
+            } else {
+                StoredObject object = found == null ? create(call, method) : found;
+                host.update(space, key, object, method.name(), call, replies);
+                if (found == null) {
+                    space.objects.add(key, object);
+                } else {
+                    space.objects.reweigh(key, object);
+                }
+            }
+        } catch (Refusal refusal) {
+            host.complete(refusal.result());
+        }
+        return true;
+    }
+
+    static String needsIdentity(CallView call) {
+        return "this call of '" + call.method() + "' needs a client id and a sequence number";
+    }
+
+    private void delete(Namespace space, long key, @Nullable StoredObject object, CallView call, Replies replies) {
+        if (call.argumentsLength() > 0) {
+            throw new Refusal(Status.BAD_ARGUMENT, "'delete' takes no arguments");
+        }
+        if (object != null) {
+            host.delete(space, key, object, replies);
+        }
+        host.complete(Values.result(object != null));
+    }
+
+    private @Nullable StoredObject find(Namespace space, long key, CallView call, ObjectType wanted) {
+        StoredObject object = space.objects.find(
+                key, call.bytes(), call.name().offset(), call.name().length());
+        if (object == null) {
+            return null;
+        }
+        ObjectType actual = object.live.type();
+        if (actual != wanted && !actual.name().equals(wanted.name())) {
+            throw new Refusal(
+                    Status.WRONG_TYPE, "'" + call.name() + "' is a " + actual.name() + ", not a " + wanted.name());
+        }
+        sampler.count(space.generation, object);
+        return object;
+    }
+
+    private StoredObject create(CallView call, Types.Method method) {
+        StoredObject object =
+                new StoredObject(call.name().toArray(), method.type().create());
+        images.markNew(object);
+        return object;
+    }
+
+    private static long keyOf(CallView call, int slot) {
+        return StoredObject.key(
+                slot, call.bytes(), call.name().offset(), call.name().length());
+    }
+}

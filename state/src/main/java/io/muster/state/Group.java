@@ -1,0 +1,286 @@
+package io.muster.state;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A group's state, and the one place that decides whether a call runs. */
+final class Group implements GroupState {
+    /** The work of one advance, in alarms: enough for a full barrier's wait limits in a millisecond or two. */
+    private static final int WORK_PER_ADVANCE = 8192;
+
+    private static final int WORK_PER_REVIEW = 4;
+    private static final int ANSWERED = -1;
+
+    private final int start;
+    private int end;
+    private final Types types;
+    private final Namespaces namespaces;
+    private final Clocks clocks;
+    private final ObjectHost host;
+    private final Dispatcher dispatcher;
+    private final HotSampler sampler = new HotSampler();
+    private final CallRecord record = new CallRecord();
+
+    Group(int start, int end, Types types, Namespaces namespaces) {
+        invariant(0 <= start && start < end && end <= Slots.DIRECTORY + 1, "a group owns some slots", start, end);
+        this.start = start;
+        this.end = end;
+        this.types = types;
+        this.namespaces = namespaces;
+        clocks = namespaces.clocks;
+        host = new ObjectHost(clocks, namespaces.images);
+        dispatcher = new Dispatcher(types, namespaces.images, host, sampler);
+    }
+
+    @Override
+    public void apply(CallView call, int origin, long tag, boolean full, Replies replies) {
+        if (call.isRead()) {
+            read(call, origin, tag, replies);
+            return;
+        }
+        int slot = admit(call, origin, tag, replies);
+        if (slot == ANSWERED) {
+            return;
+        }
+        if (RangeMethods.handles(call)) {
+            host.letGo();
+            replies.send(origin, tag, new RangeMethods(namespaces, slot, end).apply(call, replies));
+        } else if (call.kind() != CallHeader.UNRECORDED) {
+            applyOnce(call, slot, origin, tag, full, replies);
+        } else if (call.isSystem()) {
+            Namespace space = namespaces.change(call.namespace());
+            dispatcher.apply(space, call, slot, false, replies);
+            finish(space, null, call, origin, tag, replies);
+        } else {
+            replies.send(origin, tag, Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
+        }
+    }
+
+    @Override
+    public void read(CallView call, int origin, long tag, Replies replies) {
+        int slot = admit(call, origin, tag, replies);
+        if (slot == ANSWERED) {
+            return;
+        }
+        if (RangeMethods.handles(call)) {
+            replies.send(origin, tag, new RangeMethods(namespaces, slot, end).read(call));
+        } else {
+            dispatcher.read(namespaces.find(call.namespace()), call, slot);
+            sendEnding(origin, tag, replies);
+        }
+    }
+
+    @Override
+    public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
+        if (call.kind() == CallHeader.UNRECORDED || RangeMethods.handles(call)) {
+            return false;
+        }
+        if (admit(call, origin, tag, replies) == ANSWERED) {
+            return true;
+        }
+        Namespace space = namespaces.find(call.namespace());
+        Client client = space == null ? null : space.clients.find(call);
+        return answerKnown(client, call, fingerprint(call), origin, tag, replies);
+    }
+
+    /** Returns the call's slot, or refuses a call that is not for this group or whose namespace takes none. */
+    private int admit(CallView call, int origin, long tag, Replies replies) {
+        byte[] refusal;
+        try {
+            int slot = Slots.of(call);
+            if (slot < start || slot >= end) {
+                refusal = Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
+            } else {
+                refusal = RangeMethods.handles(call) ? null : namespaces.refusal(call.namespace());
+            }
+            if (refusal == null) {
+                return slot;
+            }
+        } catch (MalformedException e) {
+            refusal = Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
+        }
+        replies.send(origin, tag, refusal);
+        return ANSWERED;
+    }
+
+    private void applyOnce(CallView call, int slot, int origin, long tag, boolean full, Replies replies) {
+        Namespace space = namespaces.change(call.namespace());
+        Clients clients = space.clients;
+        Client client = clients.find(call);
+        long fingerprint = fingerprint(call);
+        if (answerKnown(client, call, fingerprint, origin, tag, replies)) {
+            return;
+        }
+        if (client != null) {
+            clients.heardFrom(client, call);
+        }
+        if (!dispatcher.apply(space, call, slot, full, replies)) {
+            String why = "a node is short of memory or disk, so '" + call.method() + "' may not add data";
+            if (call.kind() != CallHeader.GENERATED) {
+                // Not recorded, or every rerun of the worker would meet the same refusal for ever.
+                replies.send(origin, tag, Status.NO_ROOM.result(why));
+                if (client != null) {
+                    clients.table.reweigh(client.key, client);
+                }
+                return;
+            }
+            host.complete(Status.FULL.result(why));
+        }
+        record.sequence = call.sequence();
+        record.fingerprint = fingerprint;
+        record.slot = slot;
+        finish(space, client == null ? clients.create(call) : client, call, origin, tag, replies);
+    }
+
+    /** Answers a call that has run before, or might have. It changes nothing that is replicated. */
+    private boolean answerKnown(
+            @Nullable Client client, CallView call, long fingerprint, int origin, long tag, Replies replies) {
+        boolean generated = call.kind() == CallHeader.GENERATED;
+        if (client != null && client.records.find(call.sequence(), record)) {
+            if (record.fingerprint == fingerprint) {
+                record.answer(origin, tag, replies);
+            } else {
+                replies.send(origin, tag, Status.CONFLICT.result(describe(call) + " was already a different call"));
+            }
+            record.reference = null;
+        } else if (client != null && call.sequence() < client.floor) {
+            Status status = generated ? Status.EXPIRED : Status.SUPERSEDED;
+            replies.send(origin, tag, status.result(describe(call) + " is below its floor of " + client.floor));
+        } else if (generated && call.stamp() < clocks.horizon) {
+            replies.send(origin, tag, Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */
+    private void finish(
+            Namespace space, @Nullable Client client, CallView call, int origin, long tag, Replies replies) {
+        Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, call) : null;
+        if (client != null) {
+            if (waiter != null) {
+                record.set(CallRecord.PARKED, 0, waiter);
+            } else if (host.ending() == ObjectHost.Ending.LONG) {
+                record.set(CallRecord.LONG, host.value(), null);
+            } else {
+                record.setResult(host.result(), space.clients.results);
+            }
+            client.records.add(record);
+            record.reference = null;
+            space.clients.table.reweigh(client.key, client);
+        }
+        if (waiter == null) {
+            sendEnding(origin, tag, replies);
+            return;
+        }
+        waiter.attach(origin, tag, replies);
+        if (call.waitLimitMillis() == 0) {
+            host.ring(space, waiter, replies);
+        }
+    }
+
+    private void sendEnding(int origin, long tag, Replies replies) {
+        if (host.ending() == ObjectHost.Ending.LONG) {
+            replies.send(origin, tag, host.value());
+        } else {
+            replies.send(origin, tag, host.result());
+        }
+    }
+
+    private static long fingerprint(CallView call) {
+        return Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+    }
+
+    private static String describe(CallView call) {
+        return switch (call.kind()) {
+            case CallHeader.STEP -> "step '" + call.step() + "' of client '" + call.client() + "'";
+            case CallHeader.NAMED -> "call " + call.sequence() + " of client '" + call.client() + "'";
+            default -> "this client's call " + call.sequence();
+        };
+    }
+
+    @Override
+    public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+        clocks.advance(elapsedMillis, clusterTime);
+        for (int work = 0; work < WORK_PER_ADVANCE; ) {
+            Namespace due = namespaces.nextDue();
+            if (due == null || due.scheduledAt > clocks.now) {
+                return;
+            }
+            Namespace space = namespaces.change(due.generation);
+            long dueAt = due.scheduledAt;
+            while (work < WORK_PER_ADVANCE && space.dueAt() == dueAt) {
+                Alarm alarm = space.room.earliest();
+                if (alarm != null && alarm.time == dueAt) {
+                    host.ring(space, alarm, replies);
+                    work++;
+                } else {
+                    space.clients.reviewNext();
+                    work += WORK_PER_REVIEW;
+                }
+            }
+        }
+    }
+
+    @Override
+    public long millisUntilDue() {
+        Namespace due = namespaces.nextDue();
+        return due == null ? Long.MAX_VALUE : Math.max(0, due.scheduledAt - clocks.now);
+    }
+
+    @Override
+    public GroupState splitOff(int slot) {
+        invariant(start < slot && slot < end, "a split leaves slots on both sides", start, slot);
+        Group upper = new Group(slot, end, types.copy(), namespaces.splitOff(slot));
+        end = slot;
+        host.letGo();
+        return upper;
+    }
+
+    @Override
+    public Image freeze() {
+        return namespaces.images.open(start, end, namespaces);
+    }
+
+    @Override
+    public int start() {
+        return start;
+    }
+
+    @Override
+    public int end() {
+        return end;
+    }
+
+    @Override
+    public long clusterTime() {
+        return clocks.clusterTime;
+    }
+
+    @Override
+    public long bytes() {
+        return namespaces.bytes();
+    }
+
+    @Override
+    public long objectCount() {
+        return namespaces.objectCount();
+    }
+
+    @Override
+    public long waiterCount() {
+        return namespaces.waiterCount();
+    }
+
+    @Override
+    public List<HotObject> takeHottest() {
+        return sampler.take();
+    }
+}

@@ -1,0 +1,31 @@
+package io.muster.state;
+
+import io.muster.objects.ObjectType;
+import java.util.List;
+
+/** Makes and restores group states. Every replica of a group must use the same types and forgetting time. */
+public final class GroupStates implements GroupState.Factory {
+    public static final long DEFAULT_FORGET_AFTER_MILLIS = 120_000;
+
+    private final List<ObjectType> types;
+    private final long forgetAfterMillis;
+
+    /** Makes states that keep an idle generated client for {@code forgetAfterMillis} of group and cluster time. */
+    public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
+        if (forgetAfterMillis <= 0 || forgetAfterMillis > Clocks.MAX_MILLIS) {
+            throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
+        }
+        this.types = List.copyOf(types);
+        this.forgetAfterMillis = forgetAfterMillis;
+    }
+
+    @Override
+    public GroupState empty(int start, int end) {
+        return new Group(start, end, new Types(types), new Namespaces(new Clocks(forgetAfterMillis)));
+    }
+
+    @Override
+    public GroupState.Restorer restorer() {
+        return new ImageRestorer(new Types(types), new Namespaces(new Clocks(forgetAfterMillis)));
+    }
+}

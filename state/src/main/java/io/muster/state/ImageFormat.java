@@ -1,0 +1,52 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+
+/**
+ * An image's layout. A chunk is the version, its own index and whole entries, each of which starts with a tag. Objects
+ * and clients stand alone and come in any order; the entries that continue one follow it directly.
+ */
+final class ImageFormat {
+    static final int VERSION = 1;
+
+    /** A chunk ends with the first entry that takes it past this. */
+    static final int CHUNK_BYTES = 64 << 10;
+
+    /** First: start, end, clocks, dropped and sealed generations. */
+    static final int HEADER = 1;
+
+    /** Generation, type, name. */
+    static final int OBJECT = 2;
+
+    /** A 32-bit length and a part of the object's own state. */
+    static final int PART = 3;
+
+    /** Number, time. */
+    static final int TIMER = 4;
+
+    /** Number, limit plus one or zero, kind, and for a recorded call its client's name and sequence number. */
+    static final int WAITER = 5;
+
+    /** Generation, kind, name, floor, stamp, when touched, when to review. */
+    static final int CLIENT = 6;
+
+    /** Sequence number, fingerprint, slot, form, and a value or a result's position plus one, or zero and its bytes. */
+    static final int RECORD = 7;
+
+    static final int END = 8;
+
+    private ImageFormat() {}
+
+    static long readNumber(ByteReader in) {
+        long number = in.varint();
+        require(number >= 0, "a number is out of range");
+        return number;
+    }
+
+    static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new MalformedException("not a group's image: " + otherwise);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.muster.state;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import org.jspecify.annotations.Nullable;
+
+/** Numbers a group's images, and saves an item for the open one just before the item first changes. */
+final class Images {
+    private int latest;
+    private @Nullable OpenImage open;
+
+    OpenImage open(int start, int end, Namespaces namespaces) {
+        invariant(open == null, "one image is open at a time");
+        open = new OpenImage(++latest, start, end, namespaces);
+        return open;
+    }
+
+    void closed() {
+        open = null;
+    }
+
+    /** Keeps a new item out of the open image. */
+    void markNew(Item item) {
+        item.savedIn = latest;
+    }
+
+    /** Must come before any change to an item, its removal included. */
+    void beforeChange(long namespace, Item item) {
+        if (open != null) {
+            open.save(namespace, item);
+        }
+    }
+
+    /** A child goes on counting, because the objects that it takes carry their marks. */
+    Images forChild() {
+        invariant(open == null, "no image is open during a split");
+        Images child = new Images();
+        child.latest = latest;
+        return child;
+    }
+}

@@ -1,0 +1,47 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A set of positive numbers that takes room only for its gaps. */
+final class IntervalSet {
+    private final TreeMap<Long, Long> lastByFirst = new TreeMap<>();
+
+    boolean contains(long number) {
+        Map.Entry<Long, Long> below = lastByFirst.floorEntry(number);
+        return below != null && number <= below.getValue();
+    }
+
+    void add(long number) {
+        if (contains(number)) {
+            return;
+        }
+        Map.Entry<Long, Long> below = lastByFirst.floorEntry(number);
+        Long lastAbove = lastByFirst.remove(number + 1);
+        lastByFirst.put(
+                below != null && below.getValue() == number - 1 ? below.getKey() : number,
+                lastAbove != null ? lastAbove : number);
+    }
+
+    void copyTo(IntervalSet empty) {
+        empty.lastByFirst.putAll(lastByFirst);
+    }
+
+    void write(ByteWriter out) {
+        out.varint(lastByFirst.size());
+        lastByFirst.forEach((first, last) -> out.varint(first).varint(last));
+    }
+
+    void restore(ByteReader in) {
+        long previous = 0;
+        for (int left = in.count(); left > 0; left--) {
+            long first = in.varint();
+            long last = in.varint();
+            ImageFormat.require(previous < first && first <= last, "its dropped namespaces are out of order");
+            lastByFirst.put(first, last);
+            previous = last;
+        }
+    }
+}

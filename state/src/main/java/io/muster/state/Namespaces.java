@@ -1,0 +1,183 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's namespaces, with their totals and the order in which they fall due. Those are brought up to date for the
+ * namespace last changed only when they are asked for or another is changed, so a run of calls pays once.
+ */
+final class Namespaces {
+    final Clocks clocks;
+    final Images images;
+
+    private final Long2ObjectOpenHashMap<Namespace> byGeneration = new Long2ObjectOpenHashMap<>();
+    private final IntervalSet dropped = new IntervalSet();
+    private final TreeSet<Namespace> schedule =
+            new TreeSet<>(Comparator.<Namespace>comparingLong(space -> space.scheduledAt)
+                    .thenComparingLong(space -> space.generation));
+    private @Nullable Namespace changing;
+    private long bytes;
+    private long objectCount;
+    private long waiterCount;
+
+    Namespaces(Clocks clocks) {
+        this(clocks, new Images());
+    }
+
+    private Namespaces(Clocks clocks, Images images) {
+        this.clocks = clocks;
+        this.images = images;
+    }
+
+    @Nullable
+    Namespace find(long generation) {
+        return byGeneration.get(generation);
+    }
+
+    /** Why the namespace takes no calls, or null if it does. */
+    byte @Nullable [] refusal(long generation) {
+        Namespace space = find(generation);
+        if (space != null) {
+            return space.sealed ? Status.LATER.result("namespace " + generation + " is being dropped") : null;
+        }
+        return dropped.contains(generation) ? wasDropped(generation) : null;
+    }
+
+    /** The namespace, made if need be. It may be changed until any other method here is called. */
+    Namespace change(long generation) {
+        if (changing == null || changing.generation != generation) {
+            settle();
+            Namespace space = find(generation);
+            if (space == null) {
+                space = new Namespace(generation, clocks, images);
+                byGeneration.put(generation, space);
+            }
+            changing = space;
+        }
+        return changing;
+    }
+
+    void seal(long generation) {
+        if (!dropped.contains(generation)) {
+            change(generation).sealed = true;
+        }
+    }
+
+    /** Leaves the namespace itself as it is, because an open image may still be reading it. */
+    void drop(long generation, Replies replies) {
+        settle();
+        dropped.add(generation);
+        Namespace space = byGeneration.remove(generation);
+        if (space != null) {
+            count(space, 0, 0, 0);
+            schedule.remove(space);
+            byte[] result = wasDropped(generation);
+            for (Waits waits : space.room.byObject()) {
+                waits.waiters.values().forEach(waiter -> waiter.answer(result, replies));
+            }
+        }
+    }
+
+    /** The namespace that has the earliest alarm or review, if any has one. */
+    @Nullable
+    Namespace nextDue() {
+        settle();
+        return schedule.isEmpty() ? null : schedule.first();
+    }
+
+    /** In order of generation. */
+    List<Namespace> all() {
+        settle();
+        return byGeneration.values().stream()
+                .sorted(Comparator.comparingLong(space -> space.generation))
+                .toList();
+    }
+
+    long bytes() {
+        settle();
+        return bytes;
+    }
+
+    long objectCount() {
+        settle();
+        return objectCount;
+    }
+
+    long waiterCount() {
+        settle();
+        return waiterCount;
+    }
+
+    Namespaces splitOff(int firstSlot) {
+        Namespaces upper = new Namespaces(clocks.copy(), images.forChild());
+        dropped.copyTo(upper.dropped);
+        for (Namespace space : all()) {
+            change(space.generation).splitOff(firstSlot, upper.change(space.generation));
+        }
+        return upper;
+    }
+
+    /** Writes what belongs to no object or client. */
+    void write(ByteWriter out) {
+        clocks.write(out);
+        dropped.write(out);
+        List<Namespace> sealed = all().stream().filter(space -> space.sealed).toList();
+        out.varint(sealed.size());
+        sealed.forEach(space -> out.varint(space.generation));
+    }
+
+    void restore(ByteReader in) {
+        clocks.restore(in);
+        dropped.restore(in);
+        for (int left = in.count(); left > 0; left--) {
+            restoreGeneration(in).sealed = true;
+        }
+    }
+
+    /** Reads a generation from an image, and returns its namespace as {@link #change} does. */
+    Namespace restoreGeneration(ByteReader in) {
+        long generation = ImageFormat.readNumber(in);
+        ImageFormat.require(find(generation) != null || !dropped.contains(generation), "it uses a dropped namespace");
+        return change(generation);
+    }
+
+    private void settle() {
+        Namespace space = changing;
+        if (space == null) {
+            return;
+        }
+        changing = null;
+        count(space, space.bytes(), space.objects.size(), space.room.waiterCount());
+        long dueAt = space.dueAt();
+        if (dueAt != space.scheduledAt) {
+            schedule.remove(space);
+            space.scheduledAt = dueAt;
+            if (dueAt != Clocks.NEVER) {
+                schedule.add(space);
+            }
+        }
+        if (space.isEmpty()) {
+            byGeneration.remove(space.generation);
+        }
+    }
+
+    private void count(Namespace space, long newBytes, long newObjects, long newWaiters) {
+        bytes += newBytes - space.countedBytes;
+        objectCount += newObjects - space.countedObjects;
+        waiterCount += newWaiters - space.countedWaiters;
+        space.countedBytes = newBytes;
+        space.countedObjects = newObjects;
+        space.countedWaiters = newWaiters;
+    }
+
+    private static byte[] wasDropped(long generation) {
+        return Status.NO_NAMESPACE.result("namespace " + generation + " has been dropped");
+    }
+}

@@ -1,0 +1,299 @@
+package io.muster.state;
+
+import io.muster.objects.Invocation;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs objects' code, one method or alarm at a time, and is all that they see of the group. Whatever exception that
+ * code throws becomes the call's result; an Error is left to halt the node.
+ */
+final class ObjectHost implements Invocation {
+    /** How the last method ended. */
+    enum Ending {
+        NOT_YET,
+        LONG,
+        BYTES,
+        PARKED
+    }
+
+    private static final byte[] NO_BYTES = {};
+    private static final long NOT_PARKED = -1;
+
+    private final Clocks clocks;
+    private final Images images;
+    private final ByteReader arguments = new ByteReader(NO_BYTES);
+    private final CallRecord scratch = new CallRecord();
+
+    // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the
+    // ending is told from flags.
+    private @Nullable Namespace space;
+    private @Nullable StoredObject object;
+    private Replies replies = Replies.NONE;
+    private String method = "";
+    private byte[] result = NO_BYTES;
+
+    private long key;
+    private boolean mayChange;
+    private boolean hasValue;
+    private boolean hasResult;
+    private long value;
+    private long parkedAs;
+    private boolean timerChanged;
+    private long timerTime;
+
+    ObjectHost(Clocks clocks, Images images) {
+        this.clocks = clocks;
+        this.images = images;
+    }
+
+    Ending ending() {
+        if (hasValue || hasResult) {
+            return hasResult ? Ending.BYTES : Ending.LONG;
+        }
+        return parkedAs == NOT_PARKED ? Ending.NOT_YET : Ending.PARKED;
+    }
+
+    long value() {
+        return value;
+    }
+
+    byte[] result() {
+        return result;
+    }
+
+    /** Runs a method that only reads, or throws {@link Refusal}. */
+    void read(StoredObject target, String name, CallView call) {
+        mayChange = false;
+        invoke(target, name, call);
+    }
+
+    /** Runs a method that may change the object, or throws {@link Refusal}. */
+    void update(Namespace in, long targetKey, StoredObject target, String name, CallView call, Replies to) {
+        enter(in, targetKey, target, to);
+        invoke(target, name, call);
+        applyTimer();
+    }
+
+    /** Makes a waiter of the call that the last method parked. */
+    Waiter addWaiter(@Nullable Client client, CallView call) {
+        long limit = call.waitLimitMillis();
+        Waits waits = space().room.open(key, object());
+        Waiter waiter =
+                new Waiter(waits, parkedAs, limit < 0 ? Clocks.NEVER : clocks.now + limit, client, call.sequence());
+        space().room.add(waiter);
+        if (client != null) {
+            client.waits++;
+        }
+        return waiter;
+    }
+
+    /** Ends a wait whose limit has passed, if the object agrees, or runs the object's timer. */
+    void ring(Namespace in, Alarm alarm, Replies to) {
+        StoredObject target = alarm.waits.object;
+        enter(in, alarm.waits.key, target, to);
+        parkedAs = NOT_PARKED;
+        if (alarm instanceof Waiter) {
+            in.room.silence(alarm);
+            if (withdraws(target, alarm.number)) {
+                wake(alarm.number, Status.WAIT_LIMIT.result("the wait limit passed"));
+            }
+        } else {
+            in.room.remove(alarm);
+            runTimer(target);
+        }
+        applyTimer();
+        in.objects.reweigh(key, target);
+    }
+
+    void delete(Namespace in, long targetKey, StoredObject target, Replies to) {
+        enter(in, targetKey, target, to);
+        if (target.waits != null) {
+            byte[] deleted = Status.DELETED.result("the object was deleted");
+            List.copyOf(target.waits.waiters.values()).forEach(waiter -> release(waiter, deleted));
+        }
+        wakeAt(-1);
+        applyTimer();
+        in.objects.remove(targetKey, target);
+        letGo();
+    }
+
+    /** Drops the pointers kept from the last call, so that what was deleted can be collected. */
+    void letGo() {
+        space = null;
+        object = null;
+        result = NO_BYTES;
+        scratch.reference = null;
+    }
+
+    @Override
+    public String method() {
+        return method;
+    }
+
+    @Override
+    public ByteReader arguments() {
+        return arguments;
+    }
+
+    @Override
+    public void complete(byte[] newResult) {
+        byte[] checked = withinLimit(newResult);
+        if (result != checked) {
+            result = checked;
+        }
+        hasResult = true;
+    }
+
+    @Override
+    public void complete(long newValue) {
+        value = newValue;
+        hasValue = true;
+        hasResult = false;
+    }
+
+    @Override
+    public long park() {
+        requireMayChange();
+        parkedAs = clocks.nextNumber++;
+        return parkedAs;
+    }
+
+    @Override
+    public long now() {
+        return clocks.now;
+    }
+
+    @Override
+    public void wake(long number, byte[] wakeResult) {
+        requireMayChange();
+        if (number == parkedAs) {
+            complete(wakeResult);
+            return;
+        }
+        Waits waits = object().waits;
+        Waiter waiter = waits == null ? null : waits.waiters.get(number);
+        if (waiter != null) {
+            release(waiter, withinLimit(wakeResult));
+        }
+    }
+
+    @Override
+    public void wakeAt(long time) {
+        requireMayChange();
+        timerChanged = true;
+        // Never at once, or a timer that sets itself again could keep the group from doing anything else.
+        timerTime = time < 0 ? Clocks.NEVER : Math.max(time, clocks.now + 1);
+    }
+
+    private void enter(Namespace in, long targetKey, StoredObject target, Replies to) {
+        images.beforeChange(in.generation, target);
+        if (space != in || replies != to) {
+            space = in;
+            replies = to;
+        }
+        if (object != target) {
+            object = target;
+        }
+        key = targetKey;
+        mayChange = true;
+        timerChanged = false;
+    }
+
+    private void invoke(StoredObject target, String name, CallView call) {
+        if (!method.equals(name)) {
+            method = name;
+        }
+        arguments.wrap(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        hasValue = hasResult = false;
+        parkedAs = NOT_PARKED;
+        try {
+            target.live.apply(this);
+        } catch (Refusal refusal) {
+            throw refusal;
+        } catch (MalformedException e) {
+            throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + name + "': " + e.getMessage());
+        } catch (RuntimeException e) {
+            // Not its message, which the JVM leaves out once code is compiled, and so differs between replicas.
+            throw new Refusal(
+                    Status.FAILED, "'" + name + "' threw " + e.getClass().getName());
+        }
+        if (ending() == Ending.NOT_YET) {
+            throw new Refusal(Status.FAILED, "'" + name + "' neither completed its call nor parked it");
+        }
+    }
+
+    private boolean withdraws(StoredObject target, long number) {
+        try {
+            return target.live.withdraw(number, this);
+        } catch (RuntimeException e) {
+            wake(
+                    number,
+                    Status.FAILED.result("withdrawing threw " + e.getClass().getName()));
+            return false;
+        }
+    }
+
+    private void runTimer(StoredObject target) {
+        try {
+            target.live.onTime(this);
+        } catch (RuntimeException e) {
+            // There is no caller to tell, and stopping would stop every replica, again on each replay.
+            timerChanged = false;
+        }
+    }
+
+    private void release(Waiter waiter, byte[] answer) {
+        space().room.remove(waiter);
+        if (waiter.client != null) {
+            space().clients.released(waiter.client, waiter.sequence, answer, scratch);
+        }
+        waiter.answer(answer, replies);
+    }
+
+    /** Done after the object's code has returned, so that a refused call sets no timer. */
+    private void applyTimer() {
+        if (!timerChanged) {
+            return;
+        }
+        Waits waits = object().waits;
+        Alarm timer = waits == null ? null : waits.timer;
+        if (timer != null && timer.time == timerTime) {
+            return;
+        }
+        if (timer != null) {
+            space().room.remove(timer);
+        }
+        if (timerTime != Clocks.NEVER) {
+            space().room.add(new Alarm(space().room.open(key, object()), clocks.nextNumber++, timerTime));
+        }
+    }
+
+    private void requireMayChange() {
+        if (!mayChange) {
+            throw new Refusal(Status.FAILED, "'" + method + "' only reads, so it cannot wait, wake or set a timer");
+        }
+    }
+
+    private Namespace space() {
+        return Objects.requireNonNull(space);
+    }
+
+    private StoredObject object() {
+        return Objects.requireNonNull(object);
+    }
+
+    private static byte[] withinLimit(byte[] result) {
+        return result.length <= Limits.MAX_PAYLOAD_BYTES
+                ? result
+                : Status.TOO_LARGE.result(
+                        "a result of " + result.length + " bytes is over the limit of " + Limits.MAX_PAYLOAD_BYTES);
+    }
+}

@@ -1,0 +1,126 @@
+package io.muster.state;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An image being written. It walks the tables a segment at a time, and each item that existed at the freeze is saved
+ * once: by the walk, or earlier if it is about to change. The digest is the sum of the items' own, so their order does
+ * not matter.
+ */
+final class OpenImage implements GroupState.Image {
+    /** Bounds a chunk's time when most items are passed over. */
+    private static final int MAX_STEPS_PER_CHUNK = 8192;
+
+    private record Table(long namespace, KeyTable<? extends Item> items) {}
+
+    private final int number;
+    private final Images images;
+    private final ByteWriter out = new ByteWriter(256);
+    private final Queue<Table> tables = new ArrayDeque<>();
+    private final Queue<Item> reached = new ArrayDeque<>();
+    private final Queue<SavedItem> saved = new ArrayDeque<>();
+    private long cursor;
+    private long reachedNamespace;
+    private int chunks;
+    private int results;
+    private long digest;
+    private boolean written;
+    private boolean closed;
+
+    OpenImage(int number, int start, int end, Namespaces namespaces) {
+        this.number = number;
+        images = namespaces.images;
+        beginChunk();
+        namespaces.write(out.u8(ImageFormat.HEADER).varint(start).varint(end));
+        digest = Hashes.of(out.array(), 0, out.size());
+        for (Namespace space : namespaces.all()) {
+            tables.add(new Table(space.generation, space.objects));
+            tables.add(new Table(space.generation, space.clients.table));
+        }
+    }
+
+    void save(long namespace, Item item) {
+        if (item.savedIn != number && !written) {
+            item.savedIn = number;
+            saved.add(item.save(namespace));
+        }
+    }
+
+    /** Writes a result's bytes the first time, and after that where to find them. */
+    void writeResult(ByteWriter to, SharedResult result) {
+        if (result.writtenIn == number) {
+            to.varint(result.position + 1L);
+        } else {
+            result.writtenIn = number;
+            result.position = results++;
+            to.varint(0).blob(result.bytes);
+        }
+    }
+
+    @Override
+    public byte @Nullable [] nextChunk() {
+        if (written) {
+            abandon();
+            return null;
+        }
+        invariant(!closed, "an abandoned image is not read");
+        for (int steps = 0; steps < MAX_STEPS_PER_CHUNK && out.size() < ImageFormat.CHUNK_BYTES && !written; steps++) {
+            step();
+        }
+        byte[] chunk = out.take();
+        beginChunk();
+        return chunk;
+    }
+
+    @Override
+    public long digest() {
+        invariant(written, "a digest is of a whole image");
+        return digest;
+    }
+
+    @Override
+    public void abandon() {
+        if (!closed) {
+            closed = true;
+            saved.forEach(SavedItem::abandon);
+            saved.clear();
+            reached.clear();
+            tables.clear();
+            images.closed();
+        }
+    }
+
+    private void step() {
+        SavedItem item = saved.peek();
+        if (item != null) {
+            if (!item.writeNext(out, this)) {
+                digest += saved.remove().digest();
+            }
+        } else if (!reached.isEmpty()) {
+            save(reachedNamespace, reached.remove());
+        } else if (!tables.isEmpty()) {
+            reachNextSegment(tables.element());
+        } else {
+            out.u8(ImageFormat.END);
+            written = true;
+        }
+    }
+
+    private void reachNextSegment(Table table) {
+        reachedNamespace = table.namespace;
+        cursor = table.items.visitSegment(cursor, (item, key) -> reached.add(item));
+        if (cursor == KeyTable.END) {
+            tables.remove();
+            cursor = 0;
+        }
+    }
+
+    private void beginChunk() {
+        out.varint(ImageFormat.VERSION).varint(chunks++);
+    }
+}

@@ -1,0 +1,165 @@
+package io.muster.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of {@code $range}, which act on a whole group. All are idempotent, so none is recorded. Each result
+ * holds the group's end slot, by which a caller walks from group to group.
+ *
+ * <ul>
+ *   <li>{@code seal GENERATION}, {@code drop GENERATION}: the end.
+ *   <li>{@code list GENERATION AFTER LIMIT}: a map of {@code objects} (each with {@code name}, {@code type} and {@code
+ *       bytes}), {@code next} and {@code end}. AFTER is null or an earlier {@code next}, which is null once the group
+ *       has no more. A cursor is good in any group, so keeping the last one makes a walk exact across splits.
+ *   <li>{@code waiting}: a map of {@code objects} (each with {@code namespace}, {@code name}, {@code type} and {@code
+ *       count}) and {@code end}.
+ * </ul>
+ */
+record RangeMethods(Namespaces namespaces, int slot, int end) {
+    private static final byte[] TYPE = Operation.RANGE_TYPE.getBytes(UTF_8);
+    private static final int MAX_LISTED = 1000;
+
+    private record Listed(StoredObject object, long key) {}
+
+    static boolean handles(CallView call) {
+        return call.isSystem() && call.type().is(TYPE);
+    }
+
+    byte[] apply(CallView call, Replies replies) {
+        return run(call, replies);
+    }
+
+    byte[] read(CallView call) {
+        return run(call, null);
+    }
+
+    private byte[] run(CallView call, @Nullable Replies logged) {
+        String method = call.method().toString();
+        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        try {
+            return switch (method) {
+                case "seal", "drop" -> retire(method, lastNumber(in), logged);
+                case "list" -> list(number(in), cursor(in), lastNumber(in));
+                case "waiting" -> waiting();
+                default -> Status.NO_SUCH_METHOD.result("type '$range' has no method '" + method + "'");
+            };
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+        }
+    }
+
+    private byte[] retire(String method, long generation, @Nullable Replies logged) {
+        if (logged == null) {
+            return Status.BAD_ARGUMENT.result("'" + method + "' has to go through the log");
+        }
+        if (generation == CallHeader.DEFAULT_NAMESPACE) {
+            return Status.BAD_ARGUMENT.result("the default namespace cannot be sealed or dropped");
+        }
+        if (method.equals("seal")) {
+            namespaces.seal(generation);
+        } else {
+            namespaces.drop(generation, logged);
+        }
+        return Values.result(end);
+    }
+
+    private byte[] list(long generation, long after, long limit) {
+        byte[] refusal = namespaces.refusal(generation);
+        if (refusal != null) {
+            return refusal;
+        }
+        int wanted = Math.clamp(limit, 1, MAX_LISTED);
+        List<Listed> found = find(generation, Math.max(after, StoredObject.firstKey(slot) - 1), wanted + 1);
+        int count = Math.min(wanted, found.size());
+        while (count < found.size() && found.get(count).key == found.get(count - 1).key) {
+            count++; // A cursor cannot part objects whose keys are equal.
+        }
+        Map<String, @Nullable Object> page = new HashMap<>();
+        page.put(
+                "objects",
+                found.subList(0, count).stream()
+                        .map(listed -> describe(listed.object, "bytes", listed.object.bytes()))
+                        .toList());
+        page.put("next", found.size() > wanted ? found.get(count - 1).key : null);
+        page.put("end", end);
+        return Values.result(page);
+    }
+
+    /** The objects that follow a key, in key order: at least {@code count} unless there are no more. */
+    private List<Listed> find(long generation, long after, int count) {
+        Namespace space = namespaces.find(generation);
+        List<Listed> found = new ArrayList<>();
+        for (long from = Math.max(after, 0); space != null && from != KeyTable.END && found.size() < count; ) {
+            from = space.objects.visitSegment(from, (object, key) -> {
+                if (key > after) {
+                    found.add(new Listed(object, key));
+                }
+            });
+        }
+        found.sort(Comparator.comparingLong(Listed::key));
+        return found;
+    }
+
+    private byte[] waiting() {
+        List<Map<String, Object>> objects = new ArrayList<>();
+        for (Namespace space : namespaces.all()) {
+            space.room.byObject().stream()
+                    .filter(waits -> !space.sealed && !waits.waiters.isEmpty())
+                    .limit(MAX_LISTED - objects.size())
+                    .forEach(waits -> {
+                        Map<String, Object> described = describe(waits.object, "count", waits.waiters.size());
+                        described.put("namespace", space.generation);
+                        objects.add(described);
+                    });
+        }
+        return Values.result(Map.of("objects", objects, "end", end));
+    }
+
+    private static Map<String, Object> describe(StoredObject object, String measure, long amount) {
+        return new HashMap<>(Map.of(
+                "name",
+                new String(object.name, UTF_8),
+                "type",
+                object.live.type().name(),
+                measure,
+                amount));
+    }
+
+    private static long cursor(ByteReader in) {
+        if (in.peek() != Values.NULL) {
+            return number(in);
+        }
+        in.skip(1);
+        return -1;
+    }
+
+    private static long lastNumber(ByteReader in) {
+        long number = number(in);
+        if (in.hasMore()) {
+            throw new MalformedException("there are too many");
+        }
+        return number;
+    }
+
+    private static long number(ByteReader in) {
+        long number = in.u8() == Values.LONG ? in.signed() : -1;
+        if (number < 0) {
+            throw new MalformedException("expected a whole number from 0 up");
+        }
+        return number;
+    }
+}

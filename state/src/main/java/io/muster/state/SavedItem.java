@@ -1,0 +1,14 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteWriter;
+
+/** An object or client as it was when an image was opened, waiting to be written. */
+interface SavedItem {
+    /** Writes one or a few entries, and returns whether more follow. */
+    boolean writeNext(ByteWriter out, OpenImage image);
+
+    /** Once all is written: a hash of the item's replicated state and of nothing else. */
+    long digest();
+
+    default void abandon() {}
+}

@@ -1,0 +1,95 @@
+package io.muster.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.ObjectType;
+import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.Refusal;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The types that one group knows. It finds a type and a method from a call's bytes without making a string. */
+final class Types {
+    private static final int MAX_REMEMBERED_METHODS = 64;
+    private static final String DELETE = "delete";
+    private static final String CHECKPOINT_TYPE = "checkpoint";
+
+    /**
+     * A method of a type.
+     *
+     * @param deletes whether this is the {@code delete} that the group runs for every type but the system's
+     * @param alwaysHasRoom whether it runs on a full node all the same, as it may be what frees room
+     */
+    record Method(
+            ObjectType type, String name, byte[] encodedName, Effect effect, boolean deletes, boolean alwaysHasRoom) {}
+
+    private static final class Known {
+        final ObjectType type;
+        final byte[] name;
+        Method[] methods = {};
+
+        Known(ObjectType type) {
+            this.type = type;
+            name = type.name().getBytes(UTF_8);
+        }
+    }
+
+    private final Known[] known;
+
+    Types(List<ObjectType> types) {
+        known = types.stream().map(Known::new).toArray(Known[]::new);
+    }
+
+    Types copy() {
+        return new Types(Arrays.stream(known).map(each -> each.type).toList());
+    }
+
+    @Nullable
+    ObjectType named(byte[] bytes, int offset, int length) {
+        Known found = find(bytes, offset, length);
+        return found == null ? null : found.type;
+    }
+
+    /** The method that a call names, or a {@link Refusal}. */
+    Method methodOf(CallView call) {
+        Known found = find(call.bytes(), call.type().offset(), call.type().length());
+        if (found == null) {
+            throw new Refusal(Status.NO_SUCH_METHOD, "there is no type '" + call.type() + "'");
+        }
+        for (Method method : found.methods) {
+            if (method.encodedName.length == call.method().length()
+                    && call.method().is(method.encodedName)) {
+                return method;
+            }
+        }
+        return learn(found, call);
+    }
+
+    private @Nullable Known find(byte[] bytes, int offset, int length) {
+        for (Known each : known) {
+            if (each.name.length == length && Arrays.equals(each.name, 0, length, bytes, offset, offset + length)) {
+                return each;
+            }
+        }
+        return null;
+    }
+
+    private static Method learn(Known found, CallView call) {
+        String name = call.method().toString().intern();
+        boolean deletes = name.equals(DELETE) && !call.isSystem();
+        Effect effect = deletes ? Effect.UPDATES : found.type.effectOf(name);
+        if (effect == null) {
+            throw new Refusal(Status.NO_SUCH_METHOD, "type '" + call.type() + "' has no method '" + name + "'");
+        }
+        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(CHECKPOINT_TYPE);
+        Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);
+        if (found.methods.length < MAX_REMEMBERED_METHODS) {
+            found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);
+            found.methods[found.methods.length - 1] = method;
+        }
+        return method;
+    }
+}

@@ -1,0 +1,93 @@
+package io.muster.state;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace's waiters and timers, by object and by time. */
+final class WaitingRoom {
+    private static final int BYTES_PER_WAITER = 180;
+    private static final int BYTES_PER_OBJECT = 320;
+
+    private final Set<Waits> byObject = new LinkedHashSet<>();
+    private final TreeSet<Alarm> alarms = new TreeSet<>(Alarm.ORDER);
+    private long waiterCount;
+
+    long waiterCount() {
+        return waiterCount;
+    }
+
+    long bytes() {
+        return waiterCount * BYTES_PER_WAITER + (long) byObject.size() * BYTES_PER_OBJECT;
+    }
+
+    Collection<Waits> byObject() {
+        return byObject;
+    }
+
+    @Nullable
+    Alarm earliest() {
+        return alarms.isEmpty() ? null : alarms.first();
+    }
+
+    Waits open(long key, StoredObject object) {
+        if (object.waits == null) {
+            object.waits = new Waits(key, object);
+            byObject.add(object.waits);
+        }
+        return object.waits;
+    }
+
+    /** Adds a waiter, or the timer of an object that has none. */
+    void add(Alarm alarm) {
+        if (alarm instanceof Waiter waiter) {
+            waiter.waits.waiters.put(waiter.number, waiter);
+            waiterCount++;
+        } else {
+            alarm.waits.timer = alarm;
+        }
+        if (alarm.time != Clocks.NEVER) {
+            alarms.add(alarm);
+        }
+    }
+
+    void remove(Alarm alarm) {
+        Waits waits = alarm.waits;
+        if (alarm instanceof Waiter) {
+            waits.waiters.remove(alarm.number);
+            waiterCount--;
+        } else {
+            waits.timer = null;
+        }
+        silence(alarm);
+        if (waits.waiters.isEmpty() && waits.timer == null) {
+            byObject.remove(waits);
+            waits.object.waits = null;
+        }
+    }
+
+    /** Takes away an alarm's time, so that a waiter stays without a limit. */
+    void silence(Alarm alarm) {
+        if (alarm.time != Clocks.NEVER) {
+            alarms.remove(alarm);
+            alarm.time = Clocks.NEVER;
+        }
+    }
+
+    /** Moves the waits of the keys from {@code firstKey} on to an empty room. */
+    void splitOff(long firstKey, WaitingRoom upper) {
+        for (Waits waits : List.copyOf(byObject)) {
+            if (waits.key >= firstKey) {
+                byObject.remove(waits);
+                upper.byObject.add(waits);
+                upper.waiterCount += waits.waiters.size();
+            }
+        }
+        waiterCount -= upper.waiterCount;
+        alarms.stream().filter(alarm -> alarm.waits.key >= firstKey).forEach(upper.alarms::add);
+        upper.alarms.forEach(alarms::remove);
+    }
+}
