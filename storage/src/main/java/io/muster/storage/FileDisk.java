@@ -1,0 +1,171 @@
+package io.muster.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real folder, locked until it is closed. It uses no {@code FileChannel}, which an interrupt would close: bytes go
+ * through {@code RandomAccessFile}, and syncs through {@code AsynchronousFileChannel.force}, which blocks all the same.
+ */
+public final class FileDisk implements Disk, Closeable {
+    private final Path folder;
+    private final FileStore volume;
+    private final AsynchronousFileChannel lock;
+    private final @Nullable MarkFile mark;
+    private final Set<Handle> handles = ConcurrentHashMap.newKeySet();
+
+    /** Creates the folder if it is missing, and fails if another node is using it. */
+    public FileDisk(Path folder) throws IOException {
+        createDurably(folder.toAbsolutePath());
+        this.folder = folder.toRealPath();
+        this.volume = Files.getFileStore(this.folder);
+        this.lock = lock(this.folder);
+        this.mark = MarkFile.open(this.folder);
+    }
+
+    /** Removes the mark of a folder that no node is using. Call it before the folder is deleted. */
+    public static void removeMark(Path folder) throws IOException {
+        MarkFile.remove(folder.toRealPath());
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            Files.createDirectories(folder);
+            syncDirectory(parent);
+        }
+    }
+
+    private static AsynchronousFileChannel lock(Path folder) throws IOException {
+        var channel = AsynchronousFileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+        try {
+            if (channel.tryLock() != null) {
+                return channel;
+            }
+        } catch (OverlappingFileLockException e) {
+            // The channel stays open: closing any descriptor of a file releases this process's lock on it.
+            throw new IOException("the data folder " + folder + " is in use by another node in this process", e);
+        }
+        channel.close();
+        throw new IOException("the data folder " + folder + " is in use by another process");
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (var channel = AsynchronousFileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        syncDirectory(folder);
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public Handle open(String name) throws IOException {
+        var handle = new FileHandle(folder.resolve(name));
+        handles.add(handle);
+        return handle;
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    @Override
+    public long freeBytes() throws IOException {
+        return volume.getUsableSpace();
+    }
+
+    @Override
+    public byte[] readMark() throws IOException {
+        return mark == null ? new byte[0] : mark.read();
+    }
+
+    @Override
+    public void writeMark(byte[] bytes) throws IOException {
+        if (mark != null) {
+            mark.write(bytes);
+        }
+    }
+
+    /** Closes every file and unlocks the folder. The store's executors must have ended first. */
+    @Override
+    public void close() throws IOException {
+        try (lock;
+                mark) {
+            for (Handle handle : handles) {
+                handle.close();
+            }
+        }
+    }
+
+    private final class FileHandle implements Handle {
+        private final RandomAccessFile file;
+        private final AsynchronousFileChannel syncs;
+
+        FileHandle(Path path) throws IOException {
+            file = new RandomAccessFile(path.toFile(), "rw");
+            syncs = AsynchronousFileChannel.open(path, WRITE);
+        }
+
+        @Override
+        public long size() throws IOException {
+            return file.length();
+        }
+
+        @Override
+        public void read(long position, byte[] into, int offset, int length) throws IOException {
+            file.seek(position);
+            file.readFully(into, offset, length);
+        }
+
+        @Override
+        public void write(long position, byte[] bytes, int length) throws IOException {
+            file.seek(position);
+            file.write(bytes, 0, length);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            syncs.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (file;
+                    syncs) {
+                handles.remove(this);
+            }
+        }
+    }
+}

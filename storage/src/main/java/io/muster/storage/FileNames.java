@@ -1,0 +1,54 @@
+package io.muster.storage;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The names of the store's files. Any other file in the folder is left alone. */
+final class FileNames {
+    static final String IDENTITY = "identity";
+    static final String NEXT_IDENTITY = "identity.new";
+
+    private static final String SEGMENT_PREFIX = "log-";
+    private static final String SET_ASIDE_PREFIX = "damaged-";
+    private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
+    private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
+    private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
+
+    private FileNames() {}
+
+    static String segment(long number) {
+        return String.format(Locale.ROOT, "%s%012d", SEGMENT_PREFIX, number);
+    }
+
+    static long segmentNumber(String name) {
+        return Long.parseLong(name.substring(SEGMENT_PREFIX.length()));
+    }
+
+    static String spare(long number) {
+        return "spare-" + number;
+    }
+
+    static String snapshot(int group, long salt) {
+        return String.format(Locale.ROOT, "snapshot-%d-%016x", group, salt);
+    }
+
+    static String setAside(String name) {
+        return SET_ASIDE_PREFIX + name;
+    }
+
+    static boolean isSegment(String name) {
+        return SEGMENT.matcher(name).matches();
+    }
+
+    static boolean holdsData(String name) {
+        return isSegment(name) || SNAPSHOT.matcher(name).matches();
+    }
+
+    static boolean isScratch(String name) {
+        return SPARE.matcher(name).matches() || name.equals(NEXT_IDENTITY);
+    }
+
+    static boolean isSetAside(String name) {
+        return name.startsWith(SET_ASIDE_PREFIX) && holdsData(name.substring(SET_ASIDE_PREFIX.length()));
+    }
+}

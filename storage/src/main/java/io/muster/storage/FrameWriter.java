@@ -1,0 +1,79 @@
+package io.muster.storage;
+
+import static io.muster.storage.Framing.HEADER_BYTES;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LittleEndian;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Arrays;
+
+/** Adds frames to a file, each with one write. */
+final class FrameWriter implements Closeable {
+    private final Disk.Handle file;
+    private final long salt;
+    private long position;
+    private long fileBytes;
+
+    /** Carries on after the frames that end at {@code end}. */
+    FrameWriter(Disk.Handle file, Position end) throws IOException {
+        this.file = file;
+        this.salt = end.salt();
+        this.position = end.offset();
+        this.fileBytes = file.size();
+    }
+
+    /** Starts a file, over whatever it held. */
+    static FrameWriter begin(Disk.Handle file, long salt) throws IOException {
+        var preamble = new ByteWriter().i32(Framing.MAGIC).i32(Framing.VERSION).i64(salt);
+        preamble.i32(Framing.checksum(preamble.array(), 0, preamble.size()));
+        file.write(0, preamble.array(), preamble.size());
+        return new FrameWriter(file, new Position(salt, preamble.size()));
+    }
+
+    /** A buffer with room for a header. The caller adds the payload. */
+    static ByteWriter newFrame() {
+        return resetFrame(new ByteWriter());
+    }
+
+    static ByteWriter resetFrame(ByteWriter frame) {
+        frame.clear();
+        frame.reserve(HEADER_BYTES);
+        return frame;
+    }
+
+    Position end() {
+        return new Position(salt, position);
+    }
+
+    void write(ByteWriter frame) throws IOException {
+        write(frame, 0);
+    }
+
+    /** Writes a frame. If that grows the file, it grows by {@code growthBytes} of zeros more. */
+    void write(ByteWriter frame, int growthBytes) throws IOException {
+        byte[] bytes = frame.array();
+        int length = frame.size() - HEADER_BYTES;
+        LittleEndian.putLong(bytes, 0, salt);
+        LittleEndian.putInt(bytes, Framing.LENGTH_AT, length);
+        LittleEndian.putInt(bytes, Framing.PAYLOAD_CHECKSUM_AT, Framing.checksum(bytes, HEADER_BYTES, length));
+        LittleEndian.putInt(bytes, Framing.HEADER_CHECKSUM_AT, Framing.headerChecksum(bytes, 0, salt, position));
+        long end = position + frame.size();
+        if (end > fileBytes) {
+            int zerosAt = frame.reserve(growthBytes);
+            Arrays.fill(frame.array(), zerosAt, frame.size(), (byte) 0);
+            fileBytes = end + growthBytes;
+        }
+        file.write(position, frame.array(), frame.size());
+        position = end;
+    }
+
+    void sync() throws IOException {
+        file.sync();
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

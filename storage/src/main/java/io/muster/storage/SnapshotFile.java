@@ -1,0 +1,134 @@
+package io.muster.storage;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot being written, one frame to a chunk. Until the log adopts it, a restart deletes it. */
+final class SnapshotFile implements Store.SnapshotWriter {
+    private enum Stage {
+        WRITING,
+        FINISHING,
+        FINISHED,
+        ADOPTED,
+        ABANDONED
+    }
+
+    private final Disk disk;
+    private final Workers workers;
+    private final FreeSpace freeSpace;
+    private final long syncBytes;
+    private final int group;
+    private final long salt;
+
+    // Changed only by the calling thread.
+    private volatile Stage stage = Stage.WRITING;
+    private long backlogBytes;
+    private Position end = Position.NOWHERE;
+
+    // Owned by the snapshot writer's thread.
+    private @Nullable FrameWriter file;
+    private long unsyncedBytes;
+
+    SnapshotFile(Disk disk, Workers workers, FreeSpace freeSpace, long syncBytes, int group, long salt) {
+        this.disk = disk;
+        this.workers = workers;
+        this.freeSpace = freeSpace;
+        this.syncBytes = syncBytes;
+        this.group = group;
+        this.salt = salt;
+    }
+
+    @Override
+    public void write(byte[] chunk) {
+        invariant(stage == Stage.WRITING, "a snapshot is written only until it is finished or abandoned");
+        backlogBytes += chunk.length;
+        workers.inBackground(() -> {
+            if (stage != Stage.ABANDONED) {
+                writeChunk(chunk);
+            }
+            workers.onCaller(() -> backlogBytes -= chunk.length);
+        });
+    }
+
+    @Override
+    public long backlogBytes() {
+        return backlogBytes;
+    }
+
+    @Override
+    public void finish() {
+        if (stage != Stage.WRITING) {
+            return;
+        }
+        stage = Stage.FINISHING;
+        workers.inBackground(() -> {
+            if (stage != Stage.ABANDONED) {
+                Position durableEnd = syncAndClose();
+                workers.onCaller(() -> onFinished(durableEnd));
+            }
+        });
+    }
+
+    private void onFinished(Position durableEnd) {
+        if (stage == Stage.FINISHING) {
+            stage = Stage.FINISHED;
+            end = durableEnd;
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return stage == Stage.FINISHED || stage == Stage.ADOPTED;
+    }
+
+    @Override
+    public void abandon() {
+        invariant(stage != Stage.ADOPTED, "an adopted snapshot is not abandoned");
+        stage = Stage.ABANDONED;
+        workers.inBackground(() -> {
+            if (file != null) {
+                file.close();
+                disk.delete(FileNames.snapshot(group, salt));
+                freeSpace.look();
+            }
+        });
+    }
+
+    /** Hands the file over to the log, and returns where it ends. */
+    Position adopt(int adopter) {
+        invariant(adopter == group, "a snapshot is adopted by its own group", group, adopter);
+        invariant(stage == Stage.FINISHED, "a snapshot is adopted once, when it is finished");
+        stage = Stage.ADOPTED;
+        return end;
+    }
+
+    private void writeChunk(byte[] chunk) throws IOException {
+        file().write(FrameWriter.newFrame().raw(chunk));
+        unsyncedBytes += chunk.length;
+        if (unsyncedBytes >= syncBytes) {
+            sync();
+        }
+    }
+
+    private Position syncAndClose() throws IOException {
+        sync();
+        file().close();
+        disk.syncDirectory();
+        return file().end();
+    }
+
+    private void sync() throws IOException {
+        file().sync();
+        unsyncedBytes = 0;
+        freeSpace.look();
+    }
+
+    private FrameWriter file() throws IOException {
+        if (file == null) {
+            file = FrameWriter.begin(disk.open(FileNames.snapshot(group, salt)), salt);
+        }
+        return file;
+    }
+}
