@@ -1,0 +1,229 @@
+package io.muster.placement;
+
+import io.muster.state.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a cluster is doing, judged from its map and from the replicas of the nodes that answered. Use the directory's own
+ * map ({@code $cluster map}) when it answers: a node's copy may not show a join yet.
+ */
+public final class ClusterHealth {
+    /** A member and what it holds. The directory is not counted. */
+    public record NodeSummary(Member member, boolean answered, int replicas, int primaries) {}
+
+    /** A group that cannot serve, the nodes whose return would help, and what the operator can do. */
+    public record StuckGroup(int group, List<Integer> waitingFor, String advice) {}
+
+    private final ClusterMap map;
+    private final Map<Integer, List<ReplicaReport>> answers;
+    private final Map<Integer, NavigableMap<Integer, ReplicaReport>> replicasByGroup = new TreeMap<>();
+
+    private ClusterHealth(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+        this.map = map;
+        this.answers = answers;
+        map.groups().forEach(group -> replicasByGroup.put(group.id(), new TreeMap<>()));
+        answers.forEach((node, replicas) -> replicas.forEach(replica -> replicasByGroup
+                .computeIfAbsent(replica.group(), _ -> new TreeMap<>())
+                .put(node, replica)));
+    }
+
+    /** {@code answers} holds the replicas of each node that answered, by the node's id. */
+    public static ClusterHealth of(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+        return new ClusterHealth(map, answers);
+    }
+
+    /** Whether every group has a primary and all its replicas caught up, and no move is left to make. */
+    public boolean isHealthy() {
+        return problems().isEmpty();
+    }
+
+    /** What keeps the cluster from being healthy, one line for each kind of trouble. */
+    public List<String> problems() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (Group group : map.groups()) {
+            String trouble = troubleOf(group);
+            if (trouble != null) {
+                counts.merge(trouble, 1, Integer::sum);
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        counts.forEach((trouble, count) -> problems.add(count + (count == 1 ? " group " : " groups ") + trouble));
+        if (problems.isEmpty() && !map.isSettled()) {
+            problems.add("placement is being planned");
+        }
+        return problems;
+    }
+
+    public List<NodeSummary> nodes() {
+        return map.members().stream().map(this::summarize).toList();
+    }
+
+    /** The group's primary, or -1 if it has none that can reach a majority. */
+    public int primaryOf(int group) {
+        ReplicaReport primary = primaryReport(group);
+        return primary == null ? -1 : primary.primary();
+    }
+
+    /** The group's voters by the newest word of its replicas, or else by the map. */
+    public List<Integer> votersOf(int group) {
+        return replicasOf(group).values().stream()
+                .filter(replica -> !replica.voters().isEmpty())
+                .max(Comparator.comparingLong(ReplicaReport::membershipVersion))
+                .map(ReplicaReport::voters)
+                .orElseGet(() -> map.nodesOf(group));
+    }
+
+    public List<StuckGroup> stuckGroups() {
+        return map.groups().stream()
+                .filter(group -> primaryOf(group.id()) < 0)
+                .map(group -> explain(group.id()))
+                .toList();
+    }
+
+    /** Why stopping the node now would stall a group, or null if it is safe. */
+    public @Nullable String whyUnsafeToStop(int node) {
+        for (int group : replicasByGroup.keySet()) {
+            List<Integer> voters = votersOf(group);
+            if (!voters.contains(node)) {
+                continue;
+            }
+            // A restarted replica may need the word of every other voter, so a bare majority is not enough.
+            List<Integer> unready = voters.stream()
+                    .filter(voter -> voter != node && !isCaughtUp(group, voter))
+                    .toList();
+            if (!unready.isEmpty()) {
+                return "it shares " + nameOf(group) + " with " + addresses(unready) + ", which is down or catching up";
+            }
+            if (voters.size() < ClusterMap.REPLICAS) {
+                return nameOf(group) + " has too few replicas to serve without it";
+            }
+        }
+        return null;
+    }
+
+    /** Why the node's replicas cannot be moved away now, or null if they can. */
+    public @Nullable String whyUnsafeToDrain(int node) {
+        long others = map.activeMembers().stream()
+                .filter(member -> member.id() != node && answers.containsKey(member.id()))
+                .count();
+        if (others < ClusterMap.REPLICAS) {
+            return "only " + others + " other active nodes answer, and " + ClusterMap.REPLICAS
+                    + " replicas need one each";
+        }
+        return stuckGroups().stream()
+                .filter(stuck -> votersOf(stuck.group()).contains(node))
+                .map(stuck -> "it holds " + nameOf(stuck.group()) + ", which cannot serve")
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable String troubleOf(Group group) {
+        ReplicaReport primary = primaryReport(group.id());
+        if (primary == null) {
+            return "without a primary";
+        } else if (!primary.voters().stream().allMatch(voter -> isCaughtUp(group.id(), voter))) {
+            return "with a replica that is down or catching up";
+        } else if (!group.isSettled() || !group.isReachedBy(primary) || primary.end() != group.end()) {
+            return "to move or split";
+        } else if (primary.primary() != group.preferredPrimary()) {
+            return "to hand over to the preferred primary";
+        }
+        return null;
+    }
+
+    private NodeSummary summarize(Member member) {
+        List<ReplicaReport> replicas = answers.get(member.id());
+        int[] held = replicas == null
+                ? map.dataGroups().stream()
+                        .filter(group -> group.target().contains(member.id()))
+                        .mapToInt(Group::id)
+                        .toArray()
+                : replicas.stream()
+                        .mapToInt(ReplicaReport::group)
+                        .filter(group ->
+                                group != Slots.DIRECTORY && votersOf(group).contains(member.id()))
+                        .toArray();
+        int primaries = (int) Arrays.stream(held)
+                .filter(group -> primaryOf(group) == member.id())
+                .count();
+        return new NodeSummary(member, replicas != null, held.length, primaries);
+    }
+
+    private @Nullable ReplicaReport primaryReport(int group) {
+        return replicasOf(group).entrySet().stream()
+                .filter(replica -> replica.getValue().primary() == replica.getKey())
+                .map(Map.Entry::getValue)
+                .max(Comparator.comparingLong(ReplicaReport::term))
+                .filter(primary -> 2
+                                * primary.voters().stream()
+                                        .filter(primary.lagging()::contains)
+                                        .count()
+                        < primary.voters().size())
+                .orElse(null);
+    }
+
+    private boolean isCaughtUp(int group, int node) {
+        ReplicaReport replica = replicasOf(group).get(node);
+        ReplicaReport primary = primaryReport(group);
+        return replica != null
+                && !replica.recovering()
+                && !replica.lost()
+                && primary != null
+                && !primary.lagging().contains(node);
+    }
+
+    private StuckGroup explain(int group) {
+        Map<Integer, ReplicaReport> replicas = replicasOf(group);
+        List<Integer> voters = votersOf(group);
+        Set<Integer> awaited = new TreeSet<>();
+        voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
+        replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
+        List<Integer> waitingFor = List.copyOf(awaited);
+        List<Integer> lost = voters.stream()
+                .filter(voter -> answers.containsKey(voter)
+                        && (!replicas.containsKey(voter) || replicas.get(voter).lost()))
+                .toList();
+        long answering = voters.stream().filter(answers::containsKey).count();
+        String force =
+                "`muster force-recovery " + group + "` goes on with what is left, and may lose acknowledged calls";
+        String advice;
+        if (2 * answering <= voters.size()) {
+            advice = "Too few of its replicas are running. Start " + addresses(waitingFor) + ".";
+        } else if (2 * lost.size() > voters.size()) {
+            advice = addresses(lost) + " lost their data. Restore their disks if you can; otherwise " + force + ".";
+        } else if (!waitingFor.isEmpty() && replicas.values().stream().anyMatch(ReplicaReport::recovering)) {
+            advice = "A restarted replica cannot tell whether its disk is current until it hears from "
+                    + addresses(waitingFor) + ". Start or reconnect that node; if it is gone for good, " + force + ".";
+        } else {
+            advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
+                    + " and the network between them.";
+        }
+        return new StuckGroup(group, waitingFor, advice);
+    }
+
+    private NavigableMap<Integer, ReplicaReport> replicasOf(int group) {
+        return replicasByGroup.getOrDefault(group, Collections.emptyNavigableMap());
+    }
+
+    private String addresses(List<Integer> nodes) {
+        return nodes.stream()
+                .map(node -> Objects.requireNonNullElse(map.addressOf(node), "node " + node))
+                .collect(Collectors.joining(", "));
+    }
+
+    private static String nameOf(int group) {
+        return group == Slots.DIRECTORY ? "the directory" : "group " + group;
+    }
+}

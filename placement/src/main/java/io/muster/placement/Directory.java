@@ -1,0 +1,185 @@
+package io.muster.placement;
+
+import static io.muster.objects.ObjectType.Effect.READS;
+import static io.muster.objects.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.Context;
+import io.muster.objects.Invocation;
+import io.muster.objects.LiveObject;
+import io.muster.objects.ObjectType;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code $cluster} object: the one true {@link ClusterMap}. It starts empty, and the directory's first primary
+ * seeds it. No method counts as growth, because adding a node is how a full cluster gets room.
+ */
+final class Directory implements LiveObject {
+    static final String SEED = "$seed";
+    static final String CHANGES = "$changes";
+    static final String ANNOUNCE = "$announce";
+    static final String REPORT = "$report";
+    static final String DECIDE = "$decide";
+    static final ObjectType TYPE = new SystemType(
+            SystemTypes.CLUSTER,
+            Map.of(
+                    "map",
+                    READS,
+                    "join",
+                    UPDATES,
+                    "drain",
+                    UPDATES,
+                    "cancel-drain",
+                    UPDATES,
+                    SEED,
+                    UPDATES,
+                    CHANGES,
+                    READS,
+                    ANNOUNCE,
+                    UPDATES,
+                    REPORT,
+                    UPDATES,
+                    DECIDE,
+                    UPDATES),
+            Directory::new);
+
+    private static final int BYTES_PER_ENTRY = 250;
+
+    private final Map<Long, Member> earlyJoins = new TreeMap<>();
+    private @Nullable ClusterMap map;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Parameters in = new Parameters(call);
+        try {
+            switch (call.method()) {
+                case "map" -> call.complete(Values.result(map == null ? null : map.encode()));
+                case CHANGES ->
+                    call.complete(Values.result(map == null ? null : map.changesSince(in.number("a version"))));
+                case SEED -> seed(ClusterMap.decode(in.bytes("a map")), call);
+                case "join" -> join(readMember(in), call);
+                case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
+                case "cancel-drain" -> call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in)))));
+                case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
+                case REPORT -> editForNode(edit -> report(in, edit), call);
+                case DECIDE ->
+                    editForNode(edit -> edit.follow(in.number("a version"), Order.decode(in.bytes("orders"))), call);
+                default -> throw new Refusal(Status.NO_SUCH_METHOD, "the cluster has no method " + call.method());
+            }
+        } catch (MalformedException | IllegalArgumentException e) {
+            throw new Refusal(Status.BAD_ARGUMENT, call.method() + ": " + e.getMessage());
+        }
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        earlyJoins.remove(waiter);
+        return true;
+    }
+
+    @Override
+    public Saved save() {
+        ClusterMap savedMap = map;
+        Map<Long, Member> savedJoins = new TreeMap<>(earlyJoins);
+        return out -> {
+            out.blob(savedMap == null ? new byte[0] : savedMap.encode()).varint(savedJoins.size());
+            savedJoins.forEach((waiter, member) -> member.write(out.varint(waiter)));
+            return false;
+        };
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        byte[] encoded = part.blob();
+        map = encoded.length == 0 ? null : ClusterMap.decode(encoded);
+        for (int left = part.count(); left > 0; left--) {
+            earlyJoins.put(part.varint(), Member.read(part));
+        }
+    }
+
+    @Override
+    public long bytes() {
+        long entries =
+                map == null ? 1 : map.groups().size() + map.membersAndRemoved().size();
+        return BYTES_PER_ENTRY * (entries + earlyJoins.size());
+    }
+
+    private void seed(ClusterMap first, Invocation call) {
+        if (map == null) {
+            map = first;
+            earlyJoins.forEach((waiter, member) -> call.wake(waiter, admit(member)));
+            earlyJoins.clear();
+        }
+        call.complete(seeded().version());
+    }
+
+    private void join(Member details, Invocation call) {
+        if (map == null) {
+            earlyJoins.put(call.park(), details);
+        } else {
+            call.complete(admit(details));
+        }
+    }
+
+    private byte[] admit(Member details) {
+        MapEdit edit = new MapEdit(seeded());
+        int id = edit.join(details);
+        map = edit.result();
+        return Values.result(List.of(id, map.encode()));
+    }
+
+    private static void report(Parameters in, MapEdit edit) {
+        while (in.hasMore()) {
+            edit.report((int) in.number("a group"), (int) in.number("its end"), in.number("a plan's version"));
+        }
+    }
+
+    private void editForNode(Consumer<MapEdit> change, Invocation call) {
+        edit(change);
+        call.complete(seeded().version());
+    }
+
+    private boolean edit(Consumer<MapEdit> change) {
+        ClusterMap before = seeded();
+        MapEdit edit = new MapEdit(before);
+        change.accept(edit);
+        map = edit.result();
+        return map.version() > before.version();
+    }
+
+    private Member named(Parameters in) {
+        Object name = in.any("a node's id or address");
+        in.end();
+        Member member = name instanceof Long id && id <= Member.MAX_ID && id >= 0
+                ? seeded().member(id.intValue())
+                : seeded().memberAt(name.toString());
+        if (member == null || member.state() == Member.State.REMOVED) {
+            throw new Refusal(Status.FAILED, name + " is not a member of this cluster");
+        }
+        return member;
+    }
+
+    private static Member readMember(Parameters in) {
+        return Member.read(new ByteReader(in.bytes("a node's details")));
+    }
+
+    private ClusterMap seeded() {
+        if (map == null) {
+            throw new Refusal(Status.FAILED, "the cluster is still starting; try again in a moment");
+        }
+        return map;
+    }
+}

@@ -1,0 +1,125 @@
+package io.muster.placement;
+
+import io.muster.protocol.MalformedException;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's part in keeping the cluster in shape. Nothing here is on the way of a call or of a failover, and nothing
+ * here can lose data: it only asks the node for steps whose safety is the node's own business. The node's thread owns it.
+ */
+public final class Housekeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Housekeeper.class);
+    private static final long LOOK_MILLIS = 100;
+
+    /** How long a removed node waits for its groups to confirm that they are done with its last replicas. */
+    private static final long LINGER_MILLIS = 10_000;
+
+    private final LocalNode node;
+    private final HousekeepingSettings settings;
+    private final Member self;
+    private final Gossip gossip;
+    private final Primaries primaries;
+    private final Lookout lookout;
+    private final Suspicions suspicions;
+    private final Balancer balancer;
+    private @Nullable Steward steward;
+    private long stewardTerm;
+    private long nextLookMillis;
+    private long nextAnnouncementMillis;
+    private long removedAt = Long.MAX_VALUE;
+    private boolean removed;
+
+    /** {@code self} gives this node's present addresses, zone and machine, which may differ from the map's. */
+    public Housekeeper(
+            LocalNode node, ClusterMap map, HousekeepingSettings settings, RandomGenerator random, Member self) {
+        this.node = node;
+        this.settings = settings;
+        this.self = self;
+        gossip = new Gossip(node, map, settings, random);
+        primaries = new Primaries(node);
+        suspicions = new Suspicions(settings);
+        balancer = new Balancer(settings);
+        lookout = new Lookout(node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
+    }
+
+    /** Call every 20 to 50 ms. */
+    public void tick() {
+        long now = node.nowMillis();
+        boolean looking = now >= nextLookMillis;
+        if (looking || steward != null) {
+            List<ReplicaReport> replicas = node.replicas();
+            tendDirectory(replicas, now);
+            if (looking) {
+                nextLookMillis = now + LOOK_MILLIS;
+                primaries.steer(gossip.map(), replicas, now);
+                lookout.measure(replicas, now);
+                lookout.watch(gossip.neighbours(), now);
+                checkOwnEntry(replicas, now);
+            }
+        }
+        gossip.tick(now);
+    }
+
+    /** Takes what a peer passed to {@link LocalNode#send}. */
+    public void receive(int peer, byte[] message) {
+        try {
+            receive(peer, Message.decode(message));
+        } catch (MalformedException e) {
+            LOG.warn("ignored a housekeeping message from node {}: {}", peer, e.getMessage());
+        }
+    }
+
+    /** Whether this node has been drained and removed from the cluster, and should stop. */
+    public boolean isRemoved() {
+        return removed;
+    }
+
+    private void receive(int peer, Message message) {
+        switch (message) {
+            case Message.Pulse(long version) -> gossip.onPulse(peer, version);
+            case Message.Changes(byte[] changes) -> gossip.adopt(changes);
+            case Message.Announcement(Member details) -> announce(details);
+            case Message.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
+            case Message.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
+        }
+    }
+
+    private void tendDirectory(List<ReplicaReport> replicas, long now) {
+        ReplicaReport last = replicas.isEmpty() ? null : replicas.getLast();
+        if (last == null || last.group() != Slots.DIRECTORY || last.primary() != node.id()) {
+            steward = null;
+            return;
+        }
+        if (steward == null || stewardTerm != last.term()) {
+            steward = new Steward(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
+            stewardTerm = last.term();
+        }
+        steward.tick(last.appliedIndex(), now);
+    }
+
+    private void checkOwnEntry(List<ReplicaReport> replicas, long now) {
+        Member listed = gossip.map().member(node.id());
+        if (gossip.map().hasRemoved(node.id())) {
+            removedAt = Math.min(removedAt, now);
+            removed = replicas.isEmpty() || now - removedAt >= LINGER_MILLIS;
+        } else if (listed != null && now >= nextAnnouncementMillis) {
+            Member actual = self.as(listed.id(), listed.state(), listed.changedAt());
+            if (!listed.isLive() || !actual.equals(listed)) {
+                nextAnnouncementMillis = now + settings.pulseMillis();
+                announce(actual);
+                byte[] announcement = new Message.Announcement(actual).encode();
+                gossip.neighbours().forEach(neighbour -> node.send(neighbour, announcement));
+            }
+        }
+    }
+
+    private void announce(Member details) {
+        new Errand(node, SystemTypes.CLUSTER).write(Directory.ANNOUNCE, List.of(details.encode()), _ -> {});
+    }
+}

@@ -1,0 +1,213 @@
+package io.muster.placement;
+
+import static io.muster.objects.ObjectType.Effect.GROWS;
+import static io.muster.objects.ObjectType.Effect.READS;
+import static io.muster.objects.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.Context;
+import io.muster.objects.Invocation;
+import io.muster.objects.LiveObject;
+import io.muster.objects.ObjectType;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The {@code $namespaces} object. A drop has two sweeps, which {@link NamespaceDrops} makes: every group seals the
+ * generation, and then every group drops it. The drop takes effect at the instant between them at which {@code $sealed}
+ * is applied here: no call in the namespace can run after it, and none has been told before it that the namespace is
+ * gone. From that instant the name is free again.
+ */
+final class Namespaces implements LiveObject {
+    static final String PENDING = "$pending";
+    static final String SEALED = "$sealed";
+    static final String DROPPED = "$dropped";
+    static final int MAX_NAMESPACES = 10_000;
+    static final ObjectType TYPE = new SystemType(
+            SystemTypes.NAMESPACES,
+            Map.of(
+                    "create", GROWS, "find", READS, "list", READS, "drop", UPDATES, PENDING, READS, SEALED, UPDATES,
+                    DROPPED, UPDATES),
+            Namespaces::new);
+
+    private static final int MAX_NAME_BYTES = 200;
+    private static final int BYTES_PER_NAMESPACE = 400;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A drop under way, and the calls that wait for it, the one that caused it first. */
+    private static final class Drop {
+        final List<Long> waiters = new ArrayList<>();
+        boolean sealed;
+    }
+
+    private record Namespace(String name, long generation, long expiresAt) {}
+
+    private final Map<String, Namespace> byName = new TreeMap<>();
+    private final Map<Long, Drop> drops = new TreeMap<>();
+    private long lastGeneration;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Parameters in = new Parameters(call);
+        switch (call.method()) {
+            case "create" -> create(in, call);
+            case "find" -> {
+                Namespace found = byName.get(in.text("a name"));
+                in.end();
+                call.complete(Values.result(found == null ? null : found.generation()));
+            }
+            case "list" -> {
+                in.end();
+                call.complete(Values.result(
+                        byName.values().stream().collect(Collectors.toMap(Namespace::name, Namespace::generation))));
+            }
+            case "drop" -> drop(in, call);
+            case PENDING -> call.complete(Values.result(List.of(generationsWith(false), generationsWith(true))));
+            case SEALED -> sealed(in.number("a generation"), call);
+            case DROPPED -> dropped(in.number("a generation"), call);
+            default -> throw new Refusal(Status.NO_SUCH_METHOD, "namespaces have no method " + call.method());
+        }
+    }
+
+    /** A drop cannot be called off, so its caller must not be told that it did not happen. */
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        return false;
+    }
+
+    @Override
+    public void onTime(Context context) {
+        for (Namespace namespace : byName.values()) {
+            if (namespace.expiresAt() <= context.now()) {
+                drops.putIfAbsent(namespace.generation(), new Drop());
+            }
+        }
+        wakeForNextExpiry(context);
+    }
+
+    @Override
+    public Saved save() {
+        ByteWriter saved = new ByteWriter().varint(lastGeneration).varint(byName.size());
+        byName.values()
+                .forEach(each ->
+                        saved.text(each.name()).varint(each.generation()).varint(each.expiresAt()));
+        saved.varint(drops.size());
+        drops.forEach((generation, drop) -> {
+            saved.varint(generation).bool(drop.sealed).varint(drop.waiters.size());
+            drop.waiters.forEach(saved::varint);
+        });
+        return out -> {
+            out.raw(saved.array(), 0, saved.size());
+            return false;
+        };
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        lastGeneration = part.varint();
+        for (int left = part.count(); left > 0; left--) {
+            Namespace namespace = new Namespace(part.text(), part.varint(), part.varint());
+            byName.put(namespace.name(), namespace);
+        }
+        for (int left = part.count(); left > 0; left--) {
+            Drop drop = new Drop();
+            drops.put(part.varint(), drop);
+            drop.sealed = part.bool();
+            for (int waiters = part.count(); waiters > 0; waiters--) {
+                drop.waiters.add(part.varint());
+            }
+        }
+    }
+
+    @Override
+    public long bytes() {
+        return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size());
+    }
+
+    private void create(Parameters in, Invocation call) {
+        String name = in.text("a name");
+        long ttlMillis = in.hasMore() ? in.number("a time to live in milliseconds") : NEVER;
+        in.end();
+        if (name.isEmpty() || name.contains("/") || name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
+            throw new Refusal(
+                    Status.BAD_ARGUMENT, "a namespace's name has 1 to " + MAX_NAME_BYTES + " bytes and no '/'");
+        }
+        if (ttlMillis <= 0) {
+            throw new Refusal(Status.BAD_ARGUMENT, "a namespace's time to live must be positive, not " + ttlMillis);
+        }
+        Namespace existing = byName.get(name);
+        if (existing != null) {
+            String state = drops.containsKey(existing.generation())
+                    ? "is being dropped; try again when that is done"
+                    : "exists";
+            throw new Refusal(Status.FAILED, "namespace " + name + " " + state);
+        }
+        if (byName.size() >= MAX_NAMESPACES) {
+            throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
+        }
+        long expiresAt = ttlMillis >= NEVER - call.now() ? NEVER : call.now() + ttlMillis;
+        byName.put(name, new Namespace(name, ++lastGeneration, expiresAt));
+        wakeForNextExpiry(call);
+        call.complete(lastGeneration);
+    }
+
+    private void drop(Parameters in, Invocation call) {
+        Namespace found = byName.get(in.text("a name"));
+        Long generation = in.hasMore() ? in.number("a generation") : null;
+        in.end();
+        if (found == null || (generation != null && generation != found.generation())) {
+            call.complete(Values.result(false));
+            return;
+        }
+        drops.computeIfAbsent(found.generation(), _ -> new Drop()).waiters.add(call.park());
+        wakeForNextExpiry(call);
+    }
+
+    private void sealed(long generation, Invocation call) {
+        Drop drop = drops.get(generation);
+        if (drop != null) {
+            drop.sealed = true;
+            byName.values().removeIf(namespace -> namespace.generation() == generation);
+        }
+        call.complete(Values.result(null));
+    }
+
+    private void dropped(long generation, Invocation call) {
+        Drop drop = drops.get(generation);
+        if (drop != null && drop.sealed) {
+            drops.remove(generation);
+            for (int i = 0; i < drop.waiters.size(); i++) {
+                call.wake(drop.waiters.get(i), Values.result(i == 0));
+            }
+        }
+        call.complete(Values.result(null));
+    }
+
+    private long[] generationsWith(boolean sealed) {
+        return drops.entrySet().stream()
+                .filter(drop -> drop.getValue().sealed == sealed)
+                .mapToLong(Map.Entry::getKey)
+                .toArray();
+    }
+
+    private void wakeForNextExpiry(Context context) {
+        context.wakeAt(byName.values().stream()
+                .filter(namespace -> namespace.expiresAt() != NEVER && !drops.containsKey(namespace.generation()))
+                .mapToLong(Namespace::expiresAt)
+                .min()
+                .orElse(-1));
+    }
+}

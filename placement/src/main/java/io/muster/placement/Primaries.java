@@ -1,0 +1,102 @@
+package io.muster.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Steers the groups that this node is primary of towards the map, and tells the directory when one gets there. */
+final class Primaries {
+    private static final long CALM_MILLIS = 1_000;
+    private static final long MAX_CALM_MILLIS = 64_000;
+    private static final long REPORT_AGAIN_MILLIS = 500;
+
+    /** What is remembered of a group from one look to the next. */
+    private static final class Progress {
+        long term;
+        long reachedPlan;
+        long preferredReadySince = Long.MAX_VALUE;
+        long calmMillis = CALM_MILLIS;
+        long handedOverAt;
+    }
+
+    private final LocalNode node;
+    private final Errand reporting;
+    private final Map<Integer, Progress> progress = new HashMap<>();
+    private List<Long> lastReport = List.of();
+    private long reportedAt;
+
+    Primaries(LocalNode node) {
+        this.node = node;
+        reporting = new Errand(node, SystemTypes.CLUSTER);
+    }
+
+    void steer(ClusterMap map, List<ReplicaReport> replicas, long now) {
+        progress.keySet().retainAll(replicas.stream().map(ReplicaReport::group).collect(Collectors.toSet()));
+        List<Long> report = new ArrayList<>();
+        // A split or a hand-over holds up the group's callers briefly, so there is one at most for each look.
+        boolean disturbed = false;
+        for (ReplicaReport replica : replicas) {
+            Group group = map.group(replica.group());
+            if (group == null || replica.primary() != node.id() || replica.end() < 0) {
+                continue;
+            }
+            Progress seen = progress.computeIfAbsent(group.id(), _ -> new Progress());
+            if (seen.term != replica.term()) {
+                seen.term = replica.term();
+                seen.reachedPlan = 0;
+                seen.preferredReadySince = Long.MAX_VALUE;
+            }
+            // Arrival counts at the second look, by when a primary whose backups keep up has committed the last step.
+            boolean there = group.isReachedBy(replica);
+            boolean arrived = group.moving() && there && seen.reachedPlan == group.planVersion();
+            seen.reachedPlan =
+                    there && 2 * replica.lagging().size() < replica.voters().size() ? group.planVersion() : 0;
+            if (arrived || replica.end() < group.end()) {
+                report.addAll(List.of((long) group.id(), (long) replica.end(), arrived ? group.planVersion() : 0));
+            }
+            if (!there) {
+                node.moveTo(group.id(), group.planVersion(), group.target());
+            } else if (!disturbed) {
+                disturbed = split(group, replica) || handOver(group, replica, seen, now);
+            }
+        }
+        if (!report.isEmpty()
+                && reporting.isFree()
+                && (!report.equals(lastReport) || now - reportedAt >= REPORT_AGAIN_MILLIS)) {
+            lastReport = report;
+            reportedAt = now;
+            reporting.write(Directory.REPORT, report, _ -> {});
+        }
+    }
+
+    private boolean split(Group group, ReplicaReport replica) {
+        boolean due = group.splitAt() != Group.NONE && group.splitAt() < replica.end();
+        if (due) {
+            node.split(group.id(), group.splitAt());
+        }
+        return due;
+    }
+
+    /** Waits twice as long each time the group comes back soon, so that a sick node is not handed it for ever. */
+    private boolean handOver(Group group, ReplicaReport replica, Progress seen, long now) {
+        int preferred = group.preferredPrimary();
+        if (preferred == node.id() || replica.lagging().contains(preferred)) {
+            seen.preferredReadySince = Long.MAX_VALUE;
+            return false;
+        }
+        seen.preferredReadySince = Math.min(seen.preferredReadySince, now);
+        if (seen.preferredReadySince - seen.handedOverAt > 4 * seen.calmMillis) {
+            seen.calmMillis = CALM_MILLIS;
+        }
+        if (now - seen.preferredReadySince < seen.calmMillis) {
+            return false;
+        }
+        node.handOver(group.id(), preferred);
+        seen.handedOverAt = now;
+        seen.calmMillis = Math.min(2 * seen.calmMillis, MAX_CALM_MILLIS);
+        seen.preferredReadySince = Long.MAX_VALUE;
+        return true;
+    }
+}

@@ -1,0 +1,133 @@
+package io.muster.placement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Gives each node an equal number of groups to own, to within one. As few groups as possible change owner, and those go
+ * first to the teams that already hold most of their replicas. Nodes are named by their index in {@link Teams}.
+ */
+final class Shares {
+    private static final int NOBODY = -1;
+
+    private final ClusterMap map;
+    private final Teams teams;
+    private final List<List<Integer>> teamIds;
+    private final int[] owners;
+    private final int[] owned;
+    private final int fewest;
+    private final int most;
+    private int lacking;
+    private int surplus;
+    private int overlapWanted = ClusterMap.REPLICAS;
+
+    Shares(ClusterMap map, Teams teams) {
+        this.map = map;
+        this.teams = teams;
+        teamIds = IntStream.range(0, teams.size()).mapToObj(teams::of).toList();
+        owners = map.dataGroups().stream()
+                .mapToInt(group -> teams.indexOf(group.target().getFirst()))
+                .toArray();
+        owned = new int[teams.size()];
+        fewest = owners.length / owned.length;
+        most = Math.ceilDiv(owners.length, owned.length);
+        for (int owner : owners) {
+            if (owner == NOBODY || ++owned[owner] > most) {
+                surplus++;
+            }
+        }
+        lacking = Arrays.stream(owned).map(count -> Math.max(0, fewest - count)).sum();
+    }
+
+    /** Makes one pass over the groups, and returns whether the shares are final. */
+    boolean advance() {
+        List<Group> groups = map.dataGroups();
+        int nextTaker = 0;
+        for (int group = 0; group < owners.length && lacking + surplus > 0; group++) {
+            if (!canGive(owners[group])) {
+                continue;
+            }
+            int taker;
+            if (overlapWanted > 0) {
+                taker = closest(groups.get(group), overlapWanted, this::canTake);
+            } else {
+                while (nextTaker < owned.length && !canTake(nextTaker)) {
+                    nextTaker++;
+                }
+                taker = nextTaker;
+            }
+            if (taker != NOBODY) {
+                transfer(group, taker);
+            }
+        }
+        overlapWanted--;
+        return lacking + surplus == 0;
+    }
+
+    /** Orders that make these shares the map's intention. The directory joins the team that it is closest to. */
+    List<Order> orders() {
+        List<Order> orders = new ArrayList<>();
+        for (int i = 0; i < map.groups().size(); i++) {
+            Group group = map.groups().get(i);
+            List<Integer> team =
+                    teamIds.get(group.isDirectory() ? Math.max(0, closest(group, 1, _ -> true)) : owners[i]);
+            if (!team.equals(group.intended()) || group.lead() != Group.NONE) {
+                orders.add(new Order(Order.Kind.INTEND, group.id(), team));
+            }
+        }
+        orders.add(Order.of(Order.Kind.PLANNED, map.groups().size()));
+        return orders;
+    }
+
+    private boolean canGive(int node) {
+        return node == NOBODY || owned[node] > most || (owned[node] > fewest && lacking > surplus);
+    }
+
+    private boolean canTake(int node) {
+        return owned[node] < fewest || (owned[node] < most && surplus > lacking);
+    }
+
+    /** The eligible owner whose team holds most of the group's replicas, and at least that many. */
+    private int closest(Group group, int minimumOverlap, IntPredicate eligible) {
+        int best = NOBODY;
+        int bestOverlap = minimumOverlap - 1;
+        for (int id : group.target()) {
+            int holder = teams.indexOf(id);
+            if (holder == NOBODY) {
+                continue;
+            }
+            List<Integer> backed = teams.backedBy(holder);
+            for (int i = -1; i < backed.size(); i++) {
+                int owner = i < 0 ? holder : backed.get(i);
+                int overlap = eligible.test(owner) ? overlap(group, owner) : 0;
+                if (overlap > bestOverlap) {
+                    best = owner;
+                    bestOverlap = overlap;
+                }
+            }
+        }
+        return best;
+    }
+
+    private int overlap(Group group, int owner) {
+        int overlap = 0;
+        for (Integer id : teamIds.get(owner)) {
+            overlap += group.target().contains(id) ? 1 : 0;
+        }
+        return overlap;
+    }
+
+    private void transfer(int group, int taker) {
+        int giver = owners[group];
+        if (giver == NOBODY || owned[giver]-- > most) {
+            surplus--;
+        }
+        if (owned[taker]++ < fewest) {
+            lacking--;
+        }
+        owners[group] = taker;
+    }
+}

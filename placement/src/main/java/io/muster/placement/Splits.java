@@ -1,0 +1,37 @@
+package io.muster.placement;
+
+import java.util.List;
+
+/**
+ * Decides when groups split. All groups have one size, so counting them also measures the range that a node owns. When
+ * there are too few to share out evenly, all of them are halved.
+ */
+final class Splits {
+    private static final int MIN_GROUPS_PER_NODE = 3;
+
+    private Splits() {}
+
+    static List<Order> due(ClusterMap map) {
+        List<Group> groups = map.dataGroups();
+        int smallest = groups.stream().mapToInt(Group::size).min().orElseThrow();
+        List<Group> halved =
+                groups.stream().filter(group -> 2 * group.size() > 3 * smallest).toList();
+        if (halved.isEmpty() && areTooFew(groups.size(), map)) {
+            halved = groups;
+        }
+        return halved.stream()
+                .filter(group -> group.splitAt() == Group.NONE && group.size() > 1)
+                .map(group -> Order.of(Order.Kind.SPLIT, group.id(), group.id() + group.size() / 2))
+                .toList();
+    }
+
+    /** Dead members count, since they may come back: a death is no time to split. */
+    private static boolean areTooFew(int groups, ClusterMap map) {
+        int nodes = (int) map.members().stream()
+                .filter(member -> member.state() != Member.State.DRAINING)
+                .count();
+        long fewest = groups / nodes;
+        long most = Math.ceilDiv(groups, nodes);
+        return fewest < MIN_GROUPS_PER_NODE || 5 * fewest * nodes < 4L * groups || 5 * most * nodes > 6L * groups;
+    }
+}

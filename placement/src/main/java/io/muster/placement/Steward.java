@@ -1,0 +1,92 @@
+package io.muster.placement;
+
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the directory's primary, for one term: it reads the true map into gossip, and runs the planner on it. */
+final class Steward {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    private static final long IDLE_STEP_MILLIS = 250;
+
+    private final Gossip gossip;
+    private final Planner planner;
+    private final NamespaceDrops drops;
+    private final Errand reading;
+    private final Errand deciding;
+    private long readAtIndex = -1;
+    private long awaitedVersion;
+    private long steppedVersion;
+    private long nextStepMillis;
+
+    Steward(LocalNode node, Gossip gossip, Planner planner) {
+        this.gossip = gossip;
+        this.planner = planner;
+        drops = new NamespaceDrops(node);
+        reading = new Errand(node, SystemTypes.CLUSTER);
+        deciding = new Errand(node, SystemTypes.CLUSTER);
+    }
+
+    void tick(long appliedIndex, long now) {
+        drops.tick(gossip.map(), appliedIndex);
+        if (appliedIndex != readAtIndex && reading.isFree()) {
+            reading.read(Directory.CHANGES, List.of(gossip.map().version()), changes -> publish(changes, appliedIndex));
+        }
+        ClusterMap map = gossip.map();
+        boolean due = now >= nextStepMillis || map.version() != steppedVersion || planner.isDrafting();
+        if (due && readAtIndex >= 0 && map.version() >= awaitedVersion && deciding.isFree()) {
+            nextStepMillis = now + IDLE_STEP_MILLIS;
+            steppedVersion = map.version();
+            Planner.Decision decision = planner.step(map, now);
+            if (decision != null) {
+                log(decision.orders(), map);
+                deciding.write(
+                        Directory.DECIDE,
+                        List.of(decision.basis(), Order.encode(decision.orders())),
+                        version -> awaitedVersion = (Long) Objects.requireNonNull(version));
+            }
+        }
+    }
+
+    private void publish(@Nullable Object changes, long appliedIndex) {
+        if (changes instanceof byte[] bytes) {
+            readAtIndex = appliedIndex;
+            gossip.adopt(bytes);
+            // Every node stores each version that is published, so a large cluster gets fewer and larger steps.
+            reading.pause(gossip.map().membersAndRemoved().size());
+        } else {
+            reading.write(Directory.SEED, List.of(gossip.map().encode()), _ -> {});
+        }
+    }
+
+    private static void log(List<Order> orders, ClusterMap map) {
+        for (Order order : orders) {
+            switch (order.kind()) {
+                case GIVE_UP ->
+                    LOG.warn(
+                            "giving up node {} at {}; its replicas will be rebuilt elsewhere",
+                            order.subject(),
+                            map.addressOf(order.subject()));
+                case REMOVE ->
+                    LOG.info(
+                            "node {} at {} is drained and leaves the cluster",
+                            order.subject(),
+                            map.addressOf(order.subject()));
+                case PLANNED ->
+                    LOG.info(
+                            "placed {} groups on {} nodes; {} are to change",
+                            map.dataGroups().size(),
+                            map.activeMembers().size(),
+                            orders.size() - 1);
+                case LEAD ->
+                    LOG.info(
+                            "group {} goes to node {} to even out load",
+                            order.subject(),
+                            order.values().getFirst());
+                case INTEND, START, SPLIT -> LOG.debug("{}", order);
+            }
+        }
+    }
+}
