@@ -1,0 +1,116 @@
+package io.muster.storage;
+
+import static io.muster.storage.Machine.bytes;
+import static io.muster.storage.Machine.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.storage.Store.Contents;
+import java.io.UncheckedIOException;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class CrashTest {
+    @Property(tries = 25, shrinking = ShrinkingMode.OFF)
+    void d7_aCrashAtEveryStepKeepsAllThatWasSynced(@ForAll long seed, @ForAll boolean losesPower) {
+        int step = 0;
+        for (boolean halted = true; halted; step++) {
+            var machine = new Machine(seed, 300);
+            machine.start();
+            machine.disk.haltAfter(step);
+            var workload = new Workload(machine, new Model()).run(200);
+            halted = !machine.failures.isEmpty();
+
+            Contents contents = losesPower ? machine.reboot() : machine.restartProcess();
+            assertThat(contents.damaged()).isFalse();
+            assertThat(Model.of(contents)).isIn(workload.allowedStates());
+        }
+        assertThat(step).isGreaterThan(20);
+    }
+
+    @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+    void d7_whatOneStartFoundSurvivesFailuresAndCrashesDuringLaterStarts(@ForAll long seed) {
+        var machine = new Machine(seed, 300);
+        var found = Model.of(machine.start());
+        for (int life = 0; life < 12; life++) {
+            long lineage = machine.store.lineage();
+            var workload = new Workload(machine, found).run(machine.random.nextInt(80));
+            switch (machine.random.nextInt(4)) {
+                case 0 -> machine.disk.failNextSync();
+                case 1 -> machine.disk.failNextWrite();
+                case 2 -> machine.disk.haltAfter(machine.random.nextInt(20));
+                default -> {}
+            }
+            var allowed = workload.run(machine.random.nextInt(40)).allowedStates();
+
+            boolean lostPower = crash(machine);
+            if (machine.random.nextBoolean()) {
+                startHalfway(machine);
+                lostPower |= crash(machine);
+            }
+            Contents contents = machine.start();
+            found = Model.of(contents);
+            assertThat(contents.damaged()).isFalse();
+            assertThat(found).isIn(allowed);
+            assertThat(machine.store.lineage() != lineage).isEqualTo(lostPower);
+            assertThat(machine.files("snapshot-")).hasSize(found.snapshots().size());
+        }
+    }
+
+    private static boolean crash(Machine machine) {
+        machine.disk.crashProcess();
+        boolean losesPower = machine.random.nextBoolean();
+        if (losesPower) {
+            machine.disk.losePower();
+        }
+        return losesPower;
+    }
+
+    static void startHalfway(Machine machine) {
+        machine.disk.haltAfter(machine.random.nextInt(20));
+        try {
+            machine.start();
+        } catch (UncheckedIOException e) {
+            assertThat(e).hasMessageContaining("halted");
+        }
+    }
+
+    @Test
+    void d7_aFailedSyncStopsTheStoreAndIsNeverRetried() {
+        var machine = new Machine(1, 4096);
+        machine.start();
+        machine.commit(0, 1, "kept");
+        machine.disk.failNextSync();
+        machine.commit(0, 2, "doubtful");
+        machine.commit(0, 3, "too late");
+
+        assertThat(machine.failures).hasSize(1);
+        assertThat(machine.store.synced()).isEqualTo(1);
+        assertThat(entries(machine.reboot(), 0)).containsExactly("kept");
+    }
+
+    @Test
+    void d7_pagesLeftInTheCacheByAFailedSyncAreWrittenAgainBeforeTheyAreTrusted() {
+        var machine = new Machine(1, 4096);
+        machine.start();
+        machine.disk.failNextSync();
+        machine.commit(0, 1, "doubtful");
+
+        assertThat(entries(machine.restartProcess(), 0)).containsExactly("doubtful");
+        assertThat(entries(machine.reboot(), 0)).containsExactly("doubtful");
+    }
+
+    @Test
+    void d7_aFullDiskStopsTheStoreAndLosesNothing() {
+        var machine = new Machine(1, 4096);
+        machine.start();
+        machine.commit(0, 1, "kept");
+        machine.disk.setCapacity(machine.disk.usedBytes() + 500);
+        machine.store.append(0, 2, 1, bytes("x".repeat(5000)));
+        machine.settle();
+
+        assertThat(machine.failures).singleElement().asString().contains("No space");
+        assertThat(entries(machine.reboot(), 0)).containsExactly("kept");
+    }
+}

@@ -1,0 +1,127 @@
+package io.muster.storage;
+
+import static io.muster.storage.Machine.bytes;
+import static io.muster.storage.Machine.entries;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.muster.storage.Store.SnapshotCondition;
+import io.muster.storage.Store.SnapshotWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class RealFilesTest {
+    private static final StoreSettings SMALL = StoreSettings.defaults().withSegmentBytes(8 << 10);
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void removeMark() throws IOException {
+        FileDisk.removeMark(folder);
+    }
+
+    @Test
+    void theLargestEntryALargeRecordAndASnapshotComeBack() throws Exception {
+        var large = new byte[40 << 20];
+        new SplittableRandom(1).nextBytes(large);
+        byte[] megabyte = Arrays.copyOf(large, 1 << 20);
+        try (var run = new RealStore(folder, StoreSettings.defaults())) {
+            SnapshotWriter snapshot = run.store.beginSnapshot(0);
+            IntStream.range(0, 5).forEach(_ -> snapshot.write(megabyte));
+            snapshot.finish();
+            run.await(snapshot::isFinished);
+            run.store.adopt(0, snapshot, 10, false);
+            run.store.saveRecord(-1, megabyte);
+            run.store.append(0, 11, 3, large);
+            run.sync();
+        }
+        try (var run = new RealStore(folder, StoreSettings.defaults())) {
+            var chunks = new ArrayList<byte[]>();
+            assertThat(run.contents.readSnapshot(0, chunks::add)).isEqualTo(SnapshotCondition.WHOLE);
+            assertThat(chunks).hasSize(5).allMatch(chunk -> Arrays.equals(chunk, megabyte));
+            assertThat(Arrays.mismatch(run.contents.records().get(-1), megabyte))
+                    .isNegative();
+            assertThat(Arrays.mismatch(run.contents.takeEntries(0).getFirst().bytes(), large))
+                    .isNegative();
+        }
+    }
+
+    @Test
+    void j3_interruptingEveryTaskLeavesTheLogUsable() throws Exception {
+        var written = IntStream.range(0, 5000).mapToObj(Integer::toString).toList();
+        try (var run = new RealStore(folder, SMALL, task -> () -> {
+            Thread.currentThread().interrupt();
+            task.run();
+        })) {
+            for (int index = 0; index < written.size(); index++) {
+                run.store.append(0, index + 1, 1, bytes(written.get(index)));
+                run.store.flush();
+            }
+            run.sync();
+        }
+        try (var run = new RealStore(folder, SMALL)) {
+            assertThat(entries(run.contents, 0)).isEqualTo(written);
+        }
+    }
+
+    @Test
+    void aFolderInUseIsRefusedInThisProcessAndInAnother() throws Exception {
+        try (var _ = new FileDisk(folder)) {
+            assertThatThrownBy(() -> new FileDisk(folder)).hasMessageContaining("is in use");
+
+            String java =
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
+            Process other = new ProcessBuilder(
+                            java,
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Opener.class.getName(),
+                            folder.toString())
+                    .start();
+            assertThat(other.errorReader().readAllAsString()).contains("is in use by another process");
+            assertThat(other.waitFor()).isNotZero();
+        }
+        new FileDisk(folder).close();
+    }
+
+    static final class Opener {
+        public static void main(String[] arguments) throws IOException {
+            new FileDisk(Path.of(arguments[0])).close();
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theLineageLastsAsLongAsTheMarkThatOnlyItsOwnerCanChange() throws Exception {
+        long first = lineageOfOneRun();
+        assertThat(lineageOfOneRun()).isEqualTo(first);
+
+        FileDisk.removeMark(folder);
+        long second = lineageOfOneRun();
+        assertThat(second).isNotEqualTo(first);
+
+        Files.setPosixFilePermissions(
+                MarkFile.pathFor(folder.toRealPath()), PosixFilePermissions.fromString("rw-rw-rw-"));
+        assertThat(lineageOfOneRun()).isNotEqualTo(second);
+    }
+
+    private long lineageOfOneRun() throws Exception {
+        try (var run = new RealStore(folder, SMALL)) {
+            run.store.saveRecord(0, bytes("vote"));
+            run.sync();
+            return run.store.lineage();
+        }
+    }
+}
