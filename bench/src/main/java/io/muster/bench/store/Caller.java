@@ -1,0 +1,40 @@
+package io.muster.bench.store;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that workloads make, over one connection. Tests put a store with planted faults behind it. */
+public interface Caller extends AutoCloseable {
+    /** Adds one and returns the new value. */
+    CompletableFuture<Long> increment(String counter);
+
+    /** Claims one index, from 0. */
+    CompletableFuture<Long> claim(String counter);
+
+    CompletableFuture<Long> get(String counter);
+
+    CompletableFuture<?> set(String counter, long value);
+
+    CompletableFuture<?> delete(String counter);
+
+    CompletableFuture<?> merge(String map, String key, long[] values);
+
+    CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries);
+
+    CompletableFuture<long @Nullable []> read(String map, String key);
+
+    CompletableFuture<Long> await(String barrier, int parties, Duration deadline);
+
+    CompletableFuture<?> checkpoint(long round);
+
+    /** Leaves a message for the other parts of a fleet. */
+    CompletableFuture<?> post(String name, Object message);
+
+    CompletableFuture<Object> awaitPost(String name);
+
+    /** Closes the connection without waiting for answers. */
+    @Override
+    void close();
+}

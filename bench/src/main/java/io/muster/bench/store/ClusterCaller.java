@@ -1,0 +1,78 @@
+package io.muster.bench.store;
+
+import io.muster.client.Counter;
+import io.muster.client.Muster;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Makes the calls through the public client's asynchronous methods. */
+record ClusterCaller(Muster muster) implements Caller {
+    @Override
+    public CompletableFuture<Long> increment(String counter) {
+        return muster.counter(counter).incrementAndGetAsync();
+    }
+
+    @Override
+    public CompletableFuture<Long> claim(String counter) {
+        return muster.counter(counter).claimAsync(1, Long.MAX_VALUE).thenApply(Counter.Claim::first);
+    }
+
+    @Override
+    public CompletableFuture<Long> get(String counter) {
+        return muster.counter(counter).getAsync();
+    }
+
+    @Override
+    public CompletableFuture<?> set(String counter, long value) {
+        return muster.counter(counter).setAsync(value);
+    }
+
+    @Override
+    public CompletableFuture<?> delete(String counter) {
+        return muster.counter(counter).deleteAsync();
+    }
+
+    @Override
+    public CompletableFuture<?> merge(String map, String key, long[] values) {
+        return muster.map(map).mergeAsync(key, values);
+    }
+
+    @Override
+    public CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries) {
+        return muster.map(map).mergeAllAsync(entries);
+    }
+
+    @Override
+    public CompletableFuture<long @Nullable []> read(String map, String key) {
+        return muster.map(map).getLongsAsync(key);
+    }
+
+    @Override
+    public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
+        return muster.withDeadline(deadline).barrier(barrier, parties).awaitAsync();
+    }
+
+    @Override
+    public CompletableFuture<?> checkpoint(long round) {
+        return muster.checkpointAsync(
+                ByteBuffer.allocate(Long.BYTES).putLong(round).array());
+    }
+
+    @Override
+    public CompletableFuture<?> post(String name, Object message) {
+        return muster.value(name).setAsync(message);
+    }
+
+    @Override
+    public CompletableFuture<Object> awaitPost(String name) {
+        return muster.value(name).awaitAsync();
+    }
+
+    @Override
+    public void close() {
+        muster.close();
+    }
+}

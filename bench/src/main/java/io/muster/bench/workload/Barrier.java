@@ -1,0 +1,89 @@
+package io.muster.bench.workload;
+
+import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Summary;
+import io.muster.bench.store.Caller;
+import io.muster.bench.workload.Lockstep.Round;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Parties arrive again as soon as they are released, which gives rounds a second. After the window come a few rounds in
+ * which one party holds back until the rest are parked, which gives the time to release them with no arrivals in the way.
+ */
+final class Barrier implements Workload {
+    private static final int PARKED_ROUNDS = 11;
+
+    private final Run run;
+    private final Lockstep lockstep;
+    private final Histogram releaseMicros = new ConcurrentHistogram(3);
+
+    Barrier(Run run) {
+        this.run = run;
+        lockstep = new Lockstep(run);
+    }
+
+    @Override
+    public void prepare() {
+        run.workers();
+    }
+
+    @Override
+    public void start() {
+        Round first = lockstep.firstRound();
+        List<Caller> parties = run.workers();
+        for (int party = 0; party < parties.size(); party++) {
+            take(first, parties.get(party), party == 0);
+        }
+    }
+
+    private void take(Round round, Caller party, boolean firstParty) {
+        Runnable arrive = () -> round.arrive(party, firstParty, () -> released(round, party, firstParty));
+        if (firstParty && isTimedRelease(round)) {
+            long parkingMillis = 100 + (long) (1.5 * lockstep.meanRoundMillis());
+            CompletableFuture.delayedExecutor(parkingMillis, TimeUnit.MILLISECONDS)
+                    .execute(arrive);
+        } else {
+            arrive.run();
+        }
+    }
+
+    private void released(Round round, Caller party, boolean firstParty) {
+        long micros = isTimedRelease(round) ? round.releaseMicros() : -1;
+        if (micros >= 0) {
+            releaseMicros.recordValue(micros);
+        }
+        if (round.pastLast() < PARKED_ROUNDS) {
+            take(round.next(), party, firstParty);
+        } else {
+            lockstep.workerStopped();
+        }
+    }
+
+    /** Only the leader knows when the last party arrived, since clocks are not compared. */
+    private boolean isTimedRelease(Round round) {
+        return round.pastLast() > 0 && run.fleet().leads();
+    }
+
+    @Override
+    public void finish() {
+        lockstep.awaitEnd();
+    }
+
+    @Override
+    public void audit(Summary own) {
+        lockstep.addTo(own);
+        own.timing("release").add(releaseMicros);
+    }
+
+    @Override
+    public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
+        lockstep.report(fleet, figures);
+        figures.put("release_p50_ms", fleet.millisAt("release", 50));
+        figures.put("release_max_ms", fleet.millisAt("release", 100));
+    }
+}

@@ -1,0 +1,191 @@
+package io.muster.bench.workload;
+
+import io.muster.bench.check.Completion;
+import io.muster.bench.measure.Meter;
+import io.muster.bench.measure.Summary;
+import io.muster.bench.store.Caller;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes this part's workers through the rounds of the fleet's barrier: checks releases, times rounds, and agrees with
+ * the other parts on which round is the last to be measured. Thread-safe.
+ *
+ * <p>One failed call or wrong release ends the run, because the workers can no longer be in step.
+ */
+final class Lockstep {
+    private static final String LAST_ROUND = "fleet/last-round";
+
+    private final Run run;
+    private final Meter meter;
+    private final int workers;
+    private final AtomicInteger working;
+    private final CompletableFuture<Boolean> endedInStep = new CompletableFuture<>();
+    private final Histogram roundMicros = new ConcurrentHistogram(3);
+    private volatile long lastRound = Long.MAX_VALUE;
+
+    Lockstep(Run run) {
+        this.run = run;
+        meter = run.window().newMeter("");
+        workers = (int) run.fleet().share(run.options().workers()).count();
+        working = new AtomicInteger(workers);
+    }
+
+    /** One round as this part sees it. */
+    final class Round {
+        final long number;
+        private final long beganNanos = System.nanoTime();
+        private final AtomicInteger arrived = new AtomicInteger();
+        private final AtomicInteger released = new AtomicInteger();
+        private final CompletableFuture<?> agreed;
+        private volatile long lastArrivalNanos;
+        private volatile @Nullable Round next;
+
+        Round(long number) {
+            this.number = number;
+            agreed = agreeOnLastRound(number);
+        }
+
+        /** How many rounds this one comes after the last measured one: negative while more are to come. */
+        long pastLast() {
+            return number - lastRound;
+        }
+
+        /** The first worker to be released begins the next round. */
+        Round next() {
+            Round known = next;
+            return known != null ? known : beginNext();
+        }
+
+        private synchronized Round beginNext() {
+            Round begun = next;
+            if (begun == null) {
+                begun = new Round(number + 1);
+                if (number > 0 && run.window().isWarm() && pastLast() <= 0) {
+                    roundMicros.recordValue((begun.beganNanos - beganNanos) / 1000);
+                }
+                next = begun;
+            }
+            return begun;
+        }
+
+        /** Sends a worker's arrival. The first worker holds the barrier until this part knows if the round is last. */
+        void arrive(Caller caller, boolean firstWorker, Runnable onRelease) {
+            if (firstWorker) {
+                agreed.whenComplete((_, failure) -> proceed(failure, () -> arrive(caller, false, onRelease)));
+                return;
+            }
+            long sentNanos = System.nanoTime();
+            if (arrived.incrementAndGet() == workers) {
+                lastArrivalNanos = sentNanos;
+            }
+            caller.await("step", run.options().workers(), run.options().deadline())
+                    .whenComplete((round, failure) -> proceed(failure, () -> release(round, sentNanos, onRelease)));
+        }
+
+        private void release(long round, long sentNanos, Runnable onRelease) {
+            if (round != number || arrived.get() < workers) {
+                run.findings()
+                        .violation("in round %d a party was released with round %d after %d of %d had arrived"
+                                .formatted(number, round, arrived.get(), workers));
+                abandon();
+                return;
+            }
+            next();
+            if (pastLast() <= 0) {
+                meter.record(sentNanos, Long.BYTES);
+            }
+            onRelease.run();
+        }
+
+        /** Counts a release. For the part's last, returns the time since its last arrival; otherwise -1. */
+        long releaseMicros() {
+            return released.incrementAndGet() == workers ? (System.nanoTime() - lastArrivalNanos) / 1000 : -1;
+        }
+    }
+
+    /**
+     * The leader names the next round as the last, and has that stored before it arrives in this one. The other parts
+     * look when a round begins, so they have all seen it by the time that round opens.
+     */
+    private CompletableFuture<?> agreeOnLastRound(long round) {
+        Fleet fleet = run.fleet();
+        if (lastRound == Long.MAX_VALUE && !fleet.leads()) {
+            return fleet.caller().get(LAST_ROUND).thenAccept(last -> lastRound = last > 0 ? last : Long.MAX_VALUE);
+        }
+        if (lastRound == Long.MAX_VALUE && run.window().isOver()) {
+            lastRound = round + 1;
+            if (!fleet.isAlone()) {
+                return fleet.caller().set(LAST_ROUND, round + 1);
+            }
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    Round firstRound() {
+        return new Round(0);
+    }
+
+    /** Times a call that is about to be sent, and goes on if it succeeds. */
+    Completion then(Runnable next) {
+        long sentNanos = System.nanoTime();
+        return (payloadBytes, failure) -> {
+            if (failure == null) {
+                meter.record(sentNanos, payloadBytes);
+            }
+            proceed(failure, next);
+        };
+    }
+
+    private void proceed(@Nullable Throwable failure, Runnable next) {
+        if (endedInStep.isDone()) {
+            return;
+        }
+        if (failure == null) {
+            next.run();
+        } else {
+            run.findings().failure(failure);
+            abandon();
+        }
+    }
+
+    private void abandon() {
+        endedInStep.complete(false);
+        run.window().abandon();
+    }
+
+    void workerStopped() {
+        if (working.decrementAndGet() == 0) {
+            endedInStep.complete(true);
+        }
+    }
+
+    /** Waits for the end, and returns whether every worker got there. */
+    boolean awaitEnd() {
+        return endedInStep.join();
+    }
+
+    double meanRoundMillis() {
+        return roundMicros.copy().getMean() / 1e3;
+    }
+
+    void addTo(Summary own) {
+        own.timing("round").add(roundMicros);
+    }
+
+    void report(Summary fleet, Map<String, Object> figures) {
+        double meanMicros = fleet.timing("round").getMean();
+        figures.put("workers", run.options().workers());
+        figures.put("connections", run.options().connections());
+        figures.put(
+                "rounds", fleet.timing("round").getTotalCount() / run.options().parts());
+        figures.put("rounds_per_s", meanMicros > 0 ? Math.round(1e8 / meanMicros) / 1e2 : 0);
+        figures.put("round_p50_ms", fleet.millisAt("round", 50));
+        figures.put("round_p99_ms", fleet.millisAt("round", 99));
+        figures.put("round_max_ms", fleet.millisAt("round", 100));
+    }
+}

@@ -1,0 +1,59 @@
+package io.muster.bench.workload;
+
+import io.muster.bench.measure.Meter;
+import io.muster.bench.store.Caller;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.commons.rng.UniformRandomProvider;
+
+/** Sends calls at the run's rate, each from a worker drawn at random, whether or not earlier ones were answered. */
+final class OpenLoop implements Driver {
+    private static final int CALLS_PER_SECOND_PER_PACER = 50_000;
+    private static final int MOST_UNANSWERED = 500_000;
+
+    private final Run run;
+    private final Meter meter;
+    private final Supplier<Traffic> traffic;
+    private final List<Pacer> pacers = new ArrayList<>();
+
+    OpenLoop(Run run, Meter meter, Supplier<Traffic> traffic) {
+        this.run = run;
+        this.meter = meter;
+        this.traffic = traffic;
+    }
+
+    @Override
+    public void start(List<Caller> callers) {
+        double rate = (double) run.options().rate() / run.options().parts();
+        int mostPacers = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        int count = Math.clamp((long) Math.ceil(rate / CALLS_PER_SECOND_PER_PACER), 1, mostPacers);
+        for (int i = 0; i < count; i++) {
+            Pacer pacer = new Pacer(run.window(), rate / count, MOST_UNANSWERED / count);
+            Traffic own = traffic.get();
+            UniformRandomProvider random = run.newRandom();
+            pacers.add(pacer);
+            pacer.start((double) i / count, due -> send(pacer, own, callers.get(random.nextInt(callers.size())), due));
+        }
+    }
+
+    private void send(Pacer pacer, Traffic own, Caller caller, long dueNanos) {
+        own.sendNext(caller, (payloadBytes, failure) -> {
+            if (failure == null) {
+                meter.record(dueNanos, payloadBytes);
+            } else {
+                run.findings().failure(failure);
+            }
+            pacer.taskEnded();
+        });
+    }
+
+    @Override
+    public long finish() throws InterruptedException {
+        long unsent = 0;
+        for (Pacer pacer : pacers) {
+            unsent += pacer.finish();
+        }
+        return unsent;
+    }
+}

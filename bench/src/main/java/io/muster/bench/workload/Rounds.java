@@ -1,0 +1,166 @@
+package io.muster.bench.workload;
+
+import io.muster.bench.BenchOptions;
+import io.muster.bench.check.CheckedCounters;
+import io.muster.bench.check.Completion;
+import io.muster.bench.check.Digest;
+import io.muster.bench.check.Digest.Sample;
+import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Summary;
+import io.muster.bench.store.Caller;
+import io.muster.bench.workload.Lockstep.Round;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.rng.UniformRandomProvider;
+
+/** The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. */
+final class Rounds implements Workload {
+    private static final int CHECKPOINT_ROUNDS = 20;
+    private static final int BUSIEST_MAP = 0;
+    private static final int POOL_BYTES = 16 << 20;
+
+    private final Run run;
+    private final BenchOptions options;
+    private final Lockstep lockstep;
+    private final CheckedCounters indices;
+    private final Digest digest;
+    private final List<String> mapNames;
+    private List<Worker> workers = List.of();
+
+    Rounds(Run run) {
+        this.run = run;
+        options = run.options();
+        lockstep = new Lockstep(run);
+        indices = new CheckedCounters("indices", 1, run.fleet().isAlone(), run.findings());
+        digest = new Digest(options.bytes() / Long.BYTES);
+        mapNames = IntStream.range(0, options.objects())
+                .mapToObj(map -> "stats" + map)
+                .toList();
+    }
+
+    @Override
+    public void prepare() {
+        int[] numbers = run.fleet().share(options.workers()).toArray();
+        List<Caller> callers = isNamed()
+                ? run.connect(IntStream.of(numbers), number -> run.site().connectAs("worker-" + number))
+                : run.workers();
+        RoundPlan plan = RoundPlan.first(run.fleet().seed(), options.workers(), mapNames.size(), drawPool());
+        Round round = lockstep.firstRound();
+        workers = IntStream.range(0, numbers.length)
+                .mapToObj(i -> new Worker(callers.get(i), numbers[i], i == 0, round, plan))
+                .toList();
+    }
+
+    /** A name belongs to a connection, so workers that share one have generated ids and make no checkpoints. */
+    private boolean isNamed() {
+        return options.connections() == options.workers();
+    }
+
+    private List<Sample> drawPool() {
+        UniformRandomProvider random = new SplittableRandom(~run.fleet().seed())::nextLong;
+        return Stream.generate(() -> digest.sample(Histograms.draw(options.bytes() / Long.BYTES, random)))
+                .limit(Math.clamp(POOL_BYTES / options.bytes(), 4, 1024))
+                .toList();
+    }
+
+    @Override
+    public void start() {
+        workers.forEach(Worker::claim);
+    }
+
+    private final class Worker {
+        private final Caller caller;
+        private final int number;
+        private final boolean first;
+        private Round round;
+        private RoundPlan plan;
+
+        Worker(Caller caller, int number, boolean first, Round round, RoundPlan plan) {
+            this.caller = caller;
+            this.number = number;
+            this.first = first;
+            this.round = round;
+            this.plan = plan;
+        }
+
+        void claim() {
+            plan.next();
+            long from = round.number * options.workers();
+            indices.claim(caller, 0, from, from + options.workers(), lockstep.then(() -> merge(0)));
+        }
+
+        private void merge(int done) {
+            if (done == RoundPlan.MERGES_PER_WORKER) {
+                round.arrive(caller, first, this::read);
+                return;
+            }
+            int merge = number * RoundPlan.MERGES_PER_WORKER + done;
+            Sample sample = plan.sample(merge);
+            Completion completion = lockstep.then(() -> merge(done + 1));
+            caller.merge(mapNames.get(plan.map(merge)), RoundPlan.KEYS.get(plan.key()), sample.values())
+                    .whenComplete((_, failure) -> completion.completed(sample.bytes(), failure));
+        }
+
+        private void read() {
+            checkTotal(caller, BUSIEST_MAP, plan.key(), lockstep.then(this::endRound));
+        }
+
+        void checkTotal(Caller reader, int map, int key, Completion completion) {
+            reader.read(mapNames.get(map), RoundPlan.KEYS.get(key)).whenComplete((values, failure) -> {
+                if (failure == null && digest.of(values) != plan.total(map, key)) {
+                    run.findings()
+                            .violation("after round " + round.number + ", " + mapNames.get(map)
+                                    + " is not the sum of its merges");
+                }
+                completion.completed(options.bytes(), failure);
+            });
+        }
+
+        private void endRound() {
+            if (round.pastLast() == 0) {
+                lockstep.workerStopped();
+                return;
+            }
+            round = round.next();
+            plan = plan.next().join();
+            if (isNamed() && round.number % CHECKPOINT_ROUNDS == 0) {
+                Completion completion = lockstep.then(this::claim);
+                caller.checkpoint(round.number).whenComplete((_, failure) -> completion.completed(Long.BYTES, failure));
+            } else {
+                claim();
+            }
+        }
+    }
+
+    @Override
+    public void finish() {
+        lockstep.awaitEnd();
+    }
+
+    @Override
+    public void audit(Summary own) throws InterruptedException {
+        lockstep.addTo(own);
+        if (!lockstep.awaitEnd()) {
+            own.add(Sweep.INCOMPLETE, 1);
+            return;
+        }
+        Sweep.audit(run, indices, own);
+        int keys = RoundPlan.KEYS.size();
+        Sweep.over(
+                run,
+                "checking totals",
+                run.fleet().share(mapNames.size() * keys).toArray(),
+                (reader, cell, completion) ->
+                        workers.getFirst().checkTotal(reader, cell / keys, cell % keys, completion));
+    }
+
+    @Override
+    public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
+        Sweep.checkBalance(indices, fleet, verdict);
+        figures.put("bytes", options.bytes());
+        lockstep.report(fleet, figures);
+    }
+}

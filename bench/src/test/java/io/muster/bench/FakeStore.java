@@ -1,0 +1,205 @@
+package io.muster.bench;
+
+import io.muster.bench.store.Caller;
+import io.muster.bench.store.Site;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/** A store on one thread that does one wrong thing, once: to the chosen call among those on objects with a prefix. */
+final class FakeStore implements Site, AutoCloseable {
+    enum Fault {
+        /** A write is applied twice. */
+        DOUBLED,
+        /** A write is acknowledged and not applied. */
+        LOST,
+        /** A read misses the latest write. */
+        STALE,
+        /** A merge changes one element too many. */
+        ALTERED,
+        /** An add returns the value before its own, though the counter is right. */
+        REPEATED,
+        /** The barrier opens with a party missing, every time. */
+        EARLY,
+        /** One party is told of another round. */
+        WRONG_ROUND,
+        /** Legal: a write is applied and its caller gives up. */
+        UNKNOWN_APPLIED,
+        /** Legal: a write is not applied and its caller gives up. */
+        UNKNOWN_DROPPED,
+        NONE
+    }
+
+    private final ExecutorService thread = Executors.newSingleThreadExecutor();
+    private final Map<String, long[]> values = new HashMap<>();
+    private final Map<String, long[]> beforeLastWrite = new HashMap<>();
+    private final Map<String, List<CompletableFuture<Long>>> waiting = new HashMap<>();
+    private final Map<String, Long> rounds = new HashMap<>();
+    private final Map<String, CompletableFuture<Object>> posts = new HashMap<>();
+    private final Fault fault;
+    private final String prefix;
+    private int chancesToSkip;
+    volatile boolean struck;
+    final AtomicInteger checkpoints = new AtomicInteger();
+
+    FakeStore(Fault fault, String prefix, int chancesToSkip) {
+        this.fault = fault;
+        this.prefix = prefix;
+        this.chancesToSkip = chancesToSkip;
+    }
+
+    private boolean strikes(Fault chance, String name) {
+        if (fault != chance || !name.startsWith(prefix) || chancesToSkip-- != 0) {
+            return false;
+        }
+        struck = true;
+        return true;
+    }
+
+    private long write(String name, long[] delta) {
+        long[] before = values.getOrDefault(name, new long[delta.length]);
+        long[] after = before.clone();
+        long times = strikes(Fault.DOUBLED, name) ? 2 : 1;
+        Arrays.setAll(after, i -> after[i] + times * delta[i]);
+        if (strikes(Fault.ALTERED, name)) {
+            after[after.length - 1]++;
+        }
+        boolean dropped = strikes(Fault.UNKNOWN_DROPPED, name);
+        if (!dropped && !strikes(Fault.LOST, name)) {
+            beforeLastWrite.put(name, before);
+            values.put(name, after);
+        }
+        if (dropped || strikes(Fault.UNKNOWN_APPLIED, name)) {
+            throw new IllegalStateException(new TimeoutException("no answer"));
+        }
+        return strikes(Fault.REPEATED, name) ? before[0] : after[0];
+    }
+
+    private long[] look(String name) {
+        return values.containsKey(name) && strikes(Fault.STALE, name) ? beforeLastWrite.get(name) : values.get(name);
+    }
+
+    private CompletableFuture<Long> arrive(String barrier, int parties) {
+        CompletableFuture<Long> release = new CompletableFuture<>();
+        List<CompletableFuture<Long>> arrived = waiting.computeIfAbsent(barrier, _ -> new ArrayList<>());
+        arrived.add(release);
+        boolean early = fault == Fault.EARLY && barrier.startsWith(prefix);
+        struck |= early;
+        if (early && arrived.size() == parties - 1) {
+            arrived.forEach(party -> party.complete(rounds.getOrDefault(barrier, 0L)));
+        } else if (arrived.size() == parties) {
+            long round = rounds.merge(barrier, 1L, Long::sum) - 1;
+            waiting.remove(barrier)
+                    .forEach(party -> party.complete(strikes(Fault.WRONG_ROUND, barrier) ? round + 1 : round));
+        }
+        return release;
+    }
+
+    long roundsOf(String barrier) {
+        return later(() -> rounds.get(barrier)).join();
+    }
+
+    private <T> CompletableFuture<T> later(Supplier<T> call) {
+        return CompletableFuture.supplyAsync(call, thread);
+    }
+
+    @Override
+    public Caller connect() {
+        return new FakeCaller();
+    }
+
+    @Override
+    public Caller connectAs(String name) {
+        return connect();
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+    }
+
+    private final class FakeCaller implements Caller {
+        @Override
+        public CompletableFuture<Long> increment(String counter) {
+            return later(() -> write(counter, new long[] {1}));
+        }
+
+        @Override
+        public CompletableFuture<Long> claim(String counter) {
+            // An early release can be told from a prompt one only if some worker is slow to arrive.
+            return increment(counter)
+                    .thenCompose(value -> fault == Fault.EARLY && value == 1
+                            ? new CompletableFuture<Long>().completeOnTimeout(0L, 10, TimeUnit.SECONDS)
+                            : CompletableFuture.completedFuture(value - 1));
+        }
+
+        @Override
+        public CompletableFuture<Long> get(String counter) {
+            return later(() -> look(counter)).thenApply(value -> value == null ? 0 : value[0]);
+        }
+
+        @Override
+        public CompletableFuture<?> set(String counter, long value) {
+            return later(() -> values.put(counter, new long[] {value}));
+        }
+
+        @Override
+        public CompletableFuture<?> delete(String counter) {
+            return later(() -> values.remove(counter));
+        }
+
+        @Override
+        public CompletableFuture<?> merge(String map, String key, long[] delta) {
+            return later(() -> write(map + "/" + key, delta));
+        }
+
+        @Override
+        public CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries) {
+            return later(() -> entries.keySet().stream()
+                    .mapToLong(key -> write(map + "/" + key, entries.get(key)))
+                    .sum());
+        }
+
+        @Override
+        public CompletableFuture<long[]> read(String map, String key) {
+            return later(() -> look(map + "/" + key));
+        }
+
+        @Override
+        public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
+            return later(() -> arrive(barrier, parties)).thenCompose(release -> release);
+        }
+
+        @Override
+        public CompletableFuture<?> checkpoint(long round) {
+            return later(checkpoints::incrementAndGet);
+        }
+
+        @Override
+        public CompletableFuture<?> post(String name, Object message) {
+            return later(() -> board(name).complete(message));
+        }
+
+        @Override
+        public CompletableFuture<Object> awaitPost(String name) {
+            return later(() -> board(name)).thenCompose(post -> post);
+        }
+
+        private CompletableFuture<Object> board(String name) {
+            return posts.computeIfAbsent(name, _ -> new CompletableFuture<>());
+        }
+
+        @Override
+        public void close() {}
+    }
+}
