@@ -27,9 +27,13 @@ enum Merge {
         if (this != SUM || !(elements instanceof long[] longs)) {
             return -1;
         }
-        if (operand.width() < Long.BYTES && !operand.isSparse() && areFarFromOverflow(longs)) {
-            return -1;
-        }
+        boolean safe = !operand.isSparse()
+                && areFarFromOverflow(longs)
+                && (operand.width() < Long.BYTES || areFarFromOverflow(operand.bytes(), operand.at(), longs.length));
+        return safe ? -1 : findOverflow(longs, operand);
+    }
+
+    private static int findOverflow(long[] longs, Operand operand) {
         for (int i = 0; i < operand.count(); i++) {
             long old = longs[operand.indexAt(i)];
             long added = operand.longAt(i);
@@ -65,7 +69,7 @@ enum Merge {
         }
     }
 
-    /** Whether all lie within 2^62 of zero, so that adding 32 bits to any is safe. */
+    /** Whether all lie within 2^62 of zero, so that the sum of two such is safe. */
     private static boolean areFarFromOverflow(long[] longs) {
         long topBitsDiffer = 0;
         for (long value : longs) {
@@ -74,28 +78,46 @@ enum Merge {
         return topBitsDiffer >= 0;
     }
 
+    private static boolean areFarFromOverflow(byte[] bytes, int at, int count) {
+        long topBitsDiffer = 0;
+        for (int i = 0; i < count; i++) {
+            long value = LittleEndian.getLong(bytes, at + 8 * i);
+            topBitsDiffer |= value ^ (value << 1);
+        }
+        return topBitsDiffer >= 0;
+    }
+
+    /** A method for each width, so that a width that is rare at first is still compiled well when it comes. */
     private static void addPacked(long[] sums, byte[] bytes, int at, int width) {
         switch (width) {
-            case 1 -> {
-                for (int i = 0; i < sums.length; i++) {
-                    sums[i] += bytes[at + i] & 0xFF;
-                }
-            }
-            case 2 -> {
-                for (int i = 0; i < sums.length; i++) {
-                    sums[i] += LittleEndian.getShort(bytes, at + 2 * i);
-                }
-            }
-            case 4 -> {
-                for (int i = 0; i < sums.length; i++) {
-                    sums[i] += LittleEndian.getInt(bytes, at + 4 * i);
-                }
-            }
-            default -> {
-                for (int i = 0; i < sums.length; i++) {
-                    sums[i] += LittleEndian.getLong(bytes, at + 8 * i);
-                }
-            }
+            case 1 -> addBytes(sums, bytes, at);
+            case 2 -> addShorts(sums, bytes, at);
+            case 4 -> addInts(sums, bytes, at);
+            default -> addLongs(sums, bytes, at);
+        }
+    }
+
+    private static void addBytes(long[] sums, byte[] bytes, int at) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += bytes[at + i] & 0xFF;
+        }
+    }
+
+    private static void addShorts(long[] sums, byte[] bytes, int at) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += LittleEndian.getShort(bytes, at + 2 * i);
+        }
+    }
+
+    private static void addInts(long[] sums, byte[] bytes, int at) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += LittleEndian.getInt(bytes, at + 4 * i);
+        }
+    }
+
+    private static void addLongs(long[] sums, byte[] bytes, int at) {
+        for (int i = 0; i < sums.length; i++) {
+            sums[i] += LittleEndian.getLong(bytes, at + 8 * i);
         }
     }
 

@@ -1,0 +1,93 @@
+package io.muster.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.FakeHost.Reply;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BarrierTest {
+    private final FakeHost barrier = new FakeHost(Barrier.TYPE);
+
+    @Test
+    void b1_aNamedPartyCountsOnceAndAllItsCallsAreReleased() {
+        Reply first = barrier.send("await", 2, "ada", 0);
+        Reply again = barrier.send("await", 2, "ada", 0);
+        assertThat(again.isWaiting()).isTrue();
+        assertThat(barrier.call("await", 2, "bob", 0)).isEqualTo(0L);
+        assertThat(first.value()).isEqualTo(0L);
+        assertThat(again.result).isSameAs(first.result);
+    }
+
+    @Test
+    void b1_anExtraPartyIsRefused() {
+        barrier.send("await", 2, "ada", 0);
+        barrier.send("await", 2, "bob", 0);
+        barrier.assertRefused(Status.FAILED, "not one of the barrier's 2 parties", "await", 2, "cyd", 0);
+        barrier.assertRefused(Status.FAILED, "not one of the barrier's 2 parties", "await", 2, "cyd", 1);
+        barrier.assertRefused(Status.BAD_ARGUMENT, "below PARTIES", "await", 2, 2, 1);
+    }
+
+    @Test
+    void b2_anArrivalForAFinishedRoundAddsNothingToTheNext() {
+        barrier.send("await", 2, 0, 0);
+        barrier.send("await", 2, 1, 0);
+        Reply next = barrier.send("await", 2, 0, 1);
+        assertThat(barrier.call("await", 2, 1, 0)).isEqualTo(0L);
+        assertThat(next.isWaiting()).isTrue();
+        assertThat(barrier.call("status"))
+                .isEqualTo(Map.of(
+                        "round", 1L, "parties", 2L, "waiting", 1L, "arrived", List.of(0L), "missing", List.of(1L)));
+    }
+
+    @Test
+    void aFutureRoundOrAnotherCountIsRefused() {
+        barrier.assertRefused(Status.FAILED, "in round 0, not yet in 1", "await", 2, 0, 1);
+        barrier.assertRefused(Status.BAD_ARGUMENT, "ROUND is missing", "await", 2, 0);
+        barrier.assertRefused(Status.BAD_ARGUMENT, "from 1 to 1000000", "await", 1_000_001);
+        barrier.send("await", 3);
+        barrier.assertRefused(Status.FAILED, "has 3 parties, not 2", "await", 2);
+    }
+
+    @Test
+    void b4_onlyAnAnonymousArrivalIsWithdrawn() {
+        barrier.withdraw(barrier.send("await", 2).waiter);
+        barrier.withdraw(barrier.send("await", 2, "ada", 0).waiter);
+        assertThat(barrier.call("await", 2, "bob", 0)).isEqualTo(0L);
+        assertThat(barrier.call("await", 2, "ada", 0)).isEqualTo(0L);
+    }
+
+    @Test
+    void anAbortedRoundIsNeverTakenForAReleasedOne() {
+        barrier.send("await", 2, 0, 0);
+        barrier.send("await", 2, 1, 0);
+        Reply waiter = barrier.send("await", 2, 0, 1);
+        assertThat(barrier.call("abort", "bad data")).isEqualTo(1L);
+        assertThat(waiter.status()).isEqualTo(Status.ABORTED);
+
+        barrier.send("await", 2);
+        assertThat(barrier.call("await", 2)).isEqualTo(1L);
+        barrier.reload();
+        barrier.assertRefused(Status.ABORTED, "round 1: bad data", "await", 2, 0, 1);
+        barrier.assertRefused(Status.ABORTED, "round 1: bad data", "await", 2, 1, 2);
+        assertThat(barrier.call("await", 2, 1, 0)).isEqualTo(0L);
+    }
+
+    @Test
+    void b5_waitersAreReleasedByARestoredBarrier() {
+        int parties = 50_000;
+        List<Reply> waiters = IntStream.range(1, parties)
+                .mapToObj(party -> barrier.send("await", parties, party, 0))
+                .toList();
+        assertThat(barrier.parts()).hasSizeGreaterThan(1);
+        barrier.reload();
+        assertThat(waiters).allMatch(Reply::isWaiting);
+        byte[] release = barrier.send("await", parties, 0, 0).result;
+        assertThat(release).isEqualTo(Values.result(0));
+        assertThat(waiters).allMatch(waiter -> waiter.result == release);
+    }
+}

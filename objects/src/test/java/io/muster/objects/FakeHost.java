@@ -1,0 +1,195 @@
+package io.muster.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Holds one object as a group would, and checks that each call ends exactly once. */
+final class FakeHost implements Context {
+    /** How a call ended, or that it is still waiting. */
+    static final class Reply {
+        byte[] result;
+        long waiter = -1;
+
+        boolean isWaiting() {
+            return result == null;
+        }
+
+        Status status() {
+            return Status.of(result[0]);
+        }
+
+        String message() {
+            return new String(result, 1, result.length - 1, StandardCharsets.UTF_8);
+        }
+
+        Object value() {
+            assertThat(status()).as(this::message).isEqualTo(Status.OK);
+            return Values.read(Results.valueOf(result));
+        }
+    }
+
+    final TreeMap<Long, Reply> waiting = new TreeMap<>();
+    final List<String> wakes = new ArrayList<>();
+    LiveObject object;
+    private long now;
+    private long alarm = -1;
+    private long nextWaiter;
+
+    FakeHost(ObjectType type) {
+        object = type.create();
+    }
+
+    static byte[] encode(Object... arguments) {
+        ByteWriter out = new ByteWriter();
+        for (Object argument : arguments) {
+            Values.write(out, argument);
+        }
+        return out.toArray();
+    }
+
+    static List<byte[]> partsOf(LiveObject.Saved saved, Runnable betweenParts) {
+        List<byte[]> parts = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            betweenParts.run();
+            ByteWriter out = new ByteWriter();
+            more = saved.writePart(out);
+            parts.add(out.toArray());
+        }
+        return parts;
+    }
+
+    Object call(String method, Object... arguments) {
+        return send(method, arguments).value();
+    }
+
+    Reply send(String method, Object... arguments) {
+        return sendEncoded(method, encode(arguments));
+    }
+
+    Reply sendEncoded(String method, byte[] arguments) {
+        Call call = new Call(method, arguments);
+        try {
+            object.apply(call);
+        } catch (Refusal refusal) {
+            call.complete(refusal.result());
+        } catch (MalformedException e) {
+            call.complete(Status.MALFORMED.result(e.getMessage()));
+        }
+        assertThat(call.endings).isEqualTo(1);
+        return call.reply;
+    }
+
+    void assertRefused(Status status, String words, String method, Object... arguments) {
+        List<byte[]> before = parts();
+        Reply reply = send(method, arguments);
+        assertThat(reply.status()).isEqualTo(status);
+        assertThat(reply.message()).contains(words);
+        assertThat(parts()).containsExactlyElementsOf(before);
+    }
+
+    void withdraw(long waiter) {
+        assertThat(object.withdraw(waiter, this)).isTrue();
+        waiting.remove(waiter).result = Status.WAIT_LIMIT.result("");
+    }
+
+    void advance(long millis) {
+        now += millis;
+        if (alarm >= 0 && alarm <= now) {
+            alarm = -1;
+            object.onTime(this);
+        }
+    }
+
+    List<byte[]> parts() {
+        return partsOf(object.save(), () -> {});
+    }
+
+    /** Replaces the object with one restored from its own parts. */
+    void reload() {
+        LiveObject restored = object.type().create();
+        parts().forEach(part -> restored.restore(new ByteReader(part)));
+        object = restored;
+    }
+
+    @Override
+    public long now() {
+        return now;
+    }
+
+    @Override
+    public void wake(long waiter, byte[] result) {
+        waiting.remove(waiter).result = result;
+        wakes.add(waiter + ":" + HexFormat.of().formatHex(result));
+    }
+
+    @Override
+    public void wakeAt(long time) {
+        alarm = time;
+    }
+
+    private final class Call implements Invocation {
+        final Reply reply = new Reply();
+        final String method;
+        final ByteReader arguments;
+        int endings;
+
+        Call(String method, byte[] arguments) {
+            this.method = method;
+            this.arguments = new ByteReader(arguments);
+        }
+
+        @Override
+        public String method() {
+            return method;
+        }
+
+        @Override
+        public ByteReader arguments() {
+            return arguments;
+        }
+
+        @Override
+        public void complete(byte[] result) {
+            endings++;
+            reply.result = result;
+        }
+
+        @Override
+        public void complete(long value) {
+            complete(Values.result(value));
+        }
+
+        @Override
+        public long park() {
+            endings++;
+            reply.waiter = nextWaiter++;
+            waiting.put(reply.waiter, reply);
+            return reply.waiter;
+        }
+
+        @Override
+        public long now() {
+            return now;
+        }
+
+        @Override
+        public void wake(long waiter, byte[] result) {
+            FakeHost.this.wake(waiter, result);
+        }
+
+        @Override
+        public void wakeAt(long time) {
+            alarm = time;
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package io.muster.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.FakeHost.Reply;
+import io.muster.objects.ObjectType.Effect;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Status;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sends good, bad and damaged calls to an object, and to a twin that is often rebuilt from its parts. */
+class RandomCallsTest {
+    private static final List<Object> VALUES = Arrays.asList(
+            null,
+            0,
+            1,
+            2,
+            3,
+            Long.MAX_VALUE,
+            "a",
+            "b",
+            "min",
+            Double.NaN,
+            new long[] {1, 300},
+            new long[] {Long.MAX_VALUE, -1},
+            new double[] {1, Double.POSITIVE_INFINITY},
+            new SparseLongs(2, new int[] {1}, new long[] {5}),
+            List.of("x", 1),
+            Map.of("a", new long[] {1, 1}, "b", 1));
+
+    private final Random random = new Random(4);
+
+    static List<ObjectType> types() {
+        return BuiltInTypes.all();
+    }
+
+    @ParameterizedTest
+    @MethodSource("types")
+    void j2_aRestoredObjectMatchesOneThatNeverStopped(DeclaredType type) {
+        List<String> methods = type.methods().keySet().stream().sorted().toList();
+        Set<String> accepted = new HashSet<>();
+        for (int life = 0; life < 40; life++) {
+            FakeHost original = new FakeHost(type);
+            FakeHost twin = new FakeHost(type);
+            for (int step = 0; step < 300; step++) {
+                String method = methods.get(random.nextInt(methods.size()));
+                if (callBoth(original, twin, method)) {
+                    accepted.add(method);
+                }
+                disturb(original, twin);
+            }
+            assertThat(twin.wakes).isEqualTo(original.wakes);
+        }
+        assertThat(accepted).containsExactlyInAnyOrderElementsOf(methods);
+    }
+
+    private boolean callBoth(FakeHost original, FakeHost twin, String method) {
+        byte[] arguments = arguments();
+        List<byte[]> before = twin.parts();
+        LiveObject.Saved open = original.object.save();
+        Reply reply = original.sendEncoded(method, arguments);
+        assertThat(twin.sendEncoded(method, arguments).result).isEqualTo(reply.result);
+        assertThat(FakeHost.partsOf(open, () -> {})).containsExactlyElementsOf(before);
+        boolean refused = !reply.isWaiting() && reply.status() != Status.OK;
+        if (refused || twin.object.type().effectOf(method) == Effect.READS) {
+            assertThat(original.parts()).containsExactlyElementsOf(before);
+        }
+        return !refused;
+    }
+
+    private byte[] arguments() {
+        int choices = random.nextBoolean() ? 8 : VALUES.size();
+        byte[] encoded = FakeHost.encode(
+                random.ints(random.nextInt(4), 0, choices).mapToObj(VALUES::get).toArray());
+        if (encoded.length > 0 && random.nextInt(10) == 0) {
+            encoded[random.nextInt(encoded.length)] = (byte) random.nextInt();
+        }
+        return encoded;
+    }
+
+    private void disturb(FakeHost original, FakeHost twin) {
+        int choice = random.nextInt(20);
+        if (choice < 4) {
+            twin.reload();
+        } else if (choice == 4) {
+            original.advance(1);
+            twin.advance(1);
+        } else if (choice == 5 && !original.waiting.isEmpty()) {
+            long waiter = List.copyOf(original.waiting.keySet()).get(random.nextInt(original.waiting.size()));
+            original.withdraw(waiter);
+            twin.withdraw(waiter);
+        }
+    }
+}
