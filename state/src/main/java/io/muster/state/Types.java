@@ -20,7 +20,7 @@ final class Types {
     /**
      * A method of a type.
      *
-     * @param deletes whether this is the {@code delete} that the group runs for every type but the system's
+     * @param deletes whether the group itself runs it, to remove the object
      * @param alwaysHasRoom whether it runs on a full node all the same, as it may be what frees room
      */
     record Method(

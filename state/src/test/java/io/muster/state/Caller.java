@@ -1,0 +1,77 @@
+package io.muster.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Values;
+
+/** A call's header, from which calls are made. */
+record Caller(int kind, String id, String step, long sequence, long floor, long stamp, long namespace, long limit) {
+    static Caller generated(long id, long sequence) {
+        return of(CallHeader.GENERATED, Long.toString(id), "", sequence);
+    }
+
+    static Caller named(String name, long sequence) {
+        return of(CallHeader.NAMED, name, "", sequence);
+    }
+
+    static Caller step(String name, String step) {
+        return of(CallHeader.STEP, name, step, 0);
+    }
+
+    static Caller reader() {
+        return of(CallHeader.UNRECORDED, "", "", 0);
+    }
+
+    static Caller logged() {
+        return of(CallHeader.LOGGED, "", "", 0);
+    }
+
+    private static Caller of(int kind, String id, String step, long sequence) {
+        return new Caller(kind, id, step, sequence, 0, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT);
+    }
+
+    Caller floor(long value) {
+        return new Caller(kind, id, step, sequence, value, stamp, namespace, limit);
+    }
+
+    Caller stamp(long value) {
+        return new Caller(kind, id, step, sequence, floor, value, namespace, limit);
+    }
+
+    Caller in(long value) {
+        return new Caller(kind, id, step, sequence, floor, stamp, value, limit);
+    }
+
+    Caller limit(long value) {
+        return new Caller(kind, id, step, sequence, floor, stamp, namespace, value);
+    }
+
+    CallView add(String counter) {
+        return call("counter", counter, "add", 1);
+    }
+
+    CallView await(String barrier, int parties) {
+        return call("barrier", barrier, "await", parties);
+    }
+
+    CallView call(String type, String name, String method, Object... arguments) {
+        ByteWriter out = new ByteWriter();
+        byte[] client = id.getBytes(UTF_8);
+        switch (kind) {
+            case CallHeader.GENERATED ->
+                CallHeader.generated(out, 0, namespace, limit, 7, Long.parseLong(id), sequence, floor, stamp);
+            case CallHeader.NAMED -> CallHeader.named(out, 0, namespace, limit, client, sequence, floor);
+            case CallHeader.STEP -> CallHeader.step(out, 0, namespace, limit, client, step.getBytes(UTF_8));
+            default -> CallHeader.unrecorded(out, kind, namespace);
+        }
+        Operation.begin(out, type, name, method);
+        for (Object argument : arguments) {
+            Values.write(out, argument);
+        }
+        return new CallView().wrap(out.toArray(), 0, out.size());
+    }
+}

@@ -1,0 +1,36 @@
+package io.muster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Keeps answers by tag, and fails if a tag is answered twice. */
+final class Inbox implements Replies {
+    /** What {@link #answer} gives for a tag that has none yet. */
+    static final Object WAITING = "(waiting)";
+
+    final Map<Long, byte[]> results = new HashMap<>();
+
+    @Override
+    public void send(int origin, long tag, byte[] result) {
+        assertThat(results.put(tag, result)).as("an earlier answer to %d", tag).isNull();
+    }
+
+    @Override
+    public void send(int origin, long tag, long value) {
+        send(origin, tag, Values.result(value));
+    }
+
+    /** The value, or the status if that is not OK. */
+    Object answer(long tag) {
+        byte[] result = results.get(tag);
+        if (result == null) {
+            return WAITING;
+        }
+        return result[0] == 0 ? Values.read(new ByteReader(result, 1, result.length - 1)) : Status.of(result[0]);
+    }
+}

@@ -1,0 +1,190 @@
+package io.muster.state;
+
+import static io.muster.state.Caller.logged;
+import static io.muster.state.Caller.step;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One set of groups only ever applies the log. Its twin is replaced, again and again, by images taken under load. */
+class ReplicasAgreeTest {
+    private static final Set<Status> NOT_RECORDED =
+            EnumSet.of(Status.EXPIRED, Status.SUPERSEDED, Status.NO_ROOM, Status.LATER, Status.NO_NAMESPACE);
+
+    private interface Entry {
+        void applyTo(GroupState state, Replies replies);
+    }
+
+    /** The two replicas of one group, and the image being taken of the second. */
+    private final class Pair {
+        final GroupState logged;
+        GroupState imaged;
+        GroupState.Image image;
+        long digestAtFreeze;
+        final List<byte[]> chunks = new ArrayList<>();
+        final List<Entry> sinceFreeze = new ArrayList<>();
+
+        Pair(GroupState logged, GroupState imaged) {
+            this.logged = logged;
+            this.imaged = imaged;
+        }
+
+        void append(Entry entry) {
+            entry.applyTo(logged, loggedAnswers);
+            entry.applyTo(imaged, imagedAnswers);
+            sinceFreeze.add(entry);
+            assertThat(imaged.millisUntilDue()).isEqualTo(logged.millisUntilDue());
+        }
+
+        void stepImage() {
+            if (image == null) {
+                digestAtFreeze = Replica.digestOf(logged);
+                image = imaged.freeze();
+                chunks.clear();
+                sinceFreeze.clear();
+                return;
+            }
+            byte[] chunk = image.nextChunk();
+            if (chunk != null) {
+                chunks.add(chunk);
+                return;
+            }
+            assertThat(image.digest()).isEqualTo(digestAtFreeze);
+            image = null;
+            imaged = Replica.restore(chunks);
+            sinceFreeze.forEach(entry -> entry.applyTo(imaged, Replies.NONE));
+            restores++;
+        }
+
+        void abandonImage() {
+            if (image != null) {
+                image.abandon();
+                image = null;
+            }
+        }
+    }
+
+    private final Inbox loggedAnswers = new Inbox();
+    private final Inbox imagedAnswers = new Inbox();
+    private final TreeMap<Integer, Pair> groups = new TreeMap<>();
+    private final List<CallView> calls = new ArrayList<>();
+    private final List<Integer> callByTag = new ArrayList<>();
+    private int restores;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void j2_d9_aReplicaBuiltFromImagesMatchesOneBuiltFromTheLog(long seed) {
+        Random random = new Random(seed);
+        Traffic traffic = new Traffic(random);
+        groups.put(0, new Pair(Replica.STATES.empty(0, Slots.COUNT), Replica.STATES.empty(0, Slots.COUNT)));
+        long clusterTime = 0;
+        for (int step = 1; step <= 20_000; step++) {
+            if (random.nextInt(4) == 0 && !calls.isEmpty()) {
+                send(calls.size() - 1 - random.nextInt(Math.min(calls.size(), 1 << random.nextInt(14))), random);
+            } else {
+                calls.add(traffic.next(clusterTime));
+                send(calls.size() - 1, random);
+            }
+            if (random.nextInt(10) == 0) {
+                long elapsed = random.nextInt(1500);
+                long time = clusterTime += random.nextInt(1500);
+                groups.values().forEach(pair -> pair.append((state, replies) -> state.advance(elapsed, time, replies)));
+            }
+            if (random.nextInt(60) == 0) {
+                groups.floorEntry(random.nextInt(Slots.COUNT)).getValue().stepImage();
+            }
+            if (step > 10_000 && step % 3000 == 0) {
+                split(1 + random.nextInt(Slots.COUNT - 1));
+            }
+        }
+
+        assertThat(restores).isGreaterThan(5);
+        assertSameState();
+        assertEachCallRanOnce();
+    }
+
+    private void send(int index, Random random) {
+        CallView call = calls.get(index);
+        long tag = callByTag.size();
+        callByTag.add(index);
+        boolean full = random.nextInt(30) == 0;
+        Pair pair = groups.floorEntry(Slots.of(call)).getValue();
+        boolean answered = false;
+        if (random.nextBoolean()) {
+            answered = pair.logged.answerRetry(call, 1, tag, loggedAnswers);
+            assertThat(pair.imaged.answerRetry(call, 1, tag, imagedAnswers)).isEqualTo(answered);
+        }
+        if (!answered) {
+            pair.append((state, replies) -> state.apply(call, 1, tag, full, replies));
+        }
+        assertThat(Arrays.equals(imagedAnswers.results.get(tag), loggedAnswers.results.get(tag)))
+                .as("the answers to %d are equal", tag)
+                .isTrue();
+    }
+
+    private void split(int slot) {
+        Pair parent = groups.lowerEntry(slot).getValue();
+        parent.abandonImage();
+        long objects = parent.logged.objectCount();
+        long waiters = parent.logged.waiterCount();
+        Pair child = new Pair(parent.logged.splitOff(slot), parent.imaged.splitOff(slot));
+        groups.put(slot, child);
+        assertThat(parent.logged.objectCount() + child.logged.objectCount()).isEqualTo(objects);
+        assertThat(parent.logged.waiterCount() + child.logged.waiterCount()).isEqualTo(waiters);
+    }
+
+    private void assertSameState() {
+        for (Pair pair : groups.values()) {
+            pair.abandonImage();
+            assertThat(Replica.digestOf(pair.imaged)).isEqualTo(Replica.digestOf(pair.logged));
+            assertThat(pair.imaged.objectCount()).isEqualTo(pair.logged.objectCount());
+            assertThat(pair.imaged.waiterCount()).isEqualTo(pair.logged.waiterCount());
+        }
+    }
+
+    /** Every answer to one call is the same, and the counters that are never deleted hold one for each call. */
+    private void assertEachCallRanOnce() {
+        Map<Integer, byte[]> outcomes = new HashMap<>();
+        Set<Status> seen = EnumSet.noneOf(Status.class);
+        for (Inbox inbox : List.of(loggedAnswers, imagedAnswers)) {
+            inbox.results.forEach((tag, result) -> {
+                int index = callByTag.get(tag.intValue());
+                seen.add(Status.of(result[0]));
+                if (!NOT_RECORDED.contains(Status.of(result[0]))
+                        && !calls.get(index).isSystem()) {
+                    assertThat(Arrays.equals(outcomes.computeIfAbsent(index, first -> result), result))
+                            .as("every answer to call %d is the same", index)
+                            .isTrue();
+                }
+            });
+        }
+        Map<String, Long> totals = new HashMap<>();
+        outcomes.forEach((index, result) -> {
+            CallView call = calls.get(index);
+            if (result[0] == 0
+                    && call.namespace() == 0
+                    && call.name().toString().startsWith("total")) {
+                totals.merge(call.name().toString(), 1L, Long::sum);
+            }
+        });
+        assertThat(totals)
+                .isNotEmpty()
+                .allSatisfy((name, total) -> assertThat(new Replica(
+                                        groups.floorEntry(Slots.ofName(name)).getValue().imaged)
+                                .counter(name))
+                        .isEqualTo(total));
+        assertThat(seen).containsAll(NOT_RECORDED).contains(Status.WAIT_LIMIT, Status.DELETED, Status.FULL);
+    }
+}
