@@ -220,7 +220,7 @@ final class ImageRestorer implements GroupState.Restorer {
 
     private <T extends Item> T current(Class<T> kind) {
         require(kind.isInstance(item), "an entry is out of place");
-        return kind.cast(item);
+        return Objects.requireNonNull(kind.cast(item));
     }
 
     private Namespace space() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       count}) and {@code end}.
  * </ul>
  */
-record RangeMethods(Namespaces namespaces, int slot, int end) {
+record RangeMethods(Namespaces spaces, int slot, int end) {
     private static final byte[] TYPE = Operation.RANGE_TYPE.getBytes(UTF_8);
     private static final int MAX_LISTED = 1000;
 
@@ -70,15 +70,15 @@ record RangeMethods(Namespaces namespaces, int slot, int end) {
             return Status.BAD_ARGUMENT.result("the default namespace cannot be sealed or dropped");
         }
         if (method.equals("seal")) {
-            namespaces.seal(generation);
+            spaces.seal(generation);
         } else {
-            namespaces.drop(generation, logged);
+            spaces.drop(generation, logged);
         }
         return Values.result(end);
     }
 
     private byte[] list(long generation, long after, long limit) {
-        byte[] refusal = namespaces.refusal(generation);
+        byte[] refusal = spaces.refusal(generation);
         if (refusal != null) {
             return refusal;
         }
@@ -101,7 +101,7 @@ record RangeMethods(Namespaces namespaces, int slot, int end) {
 
     /** The objects that follow a key, in key order: at least {@code count} unless there are no more. */
     private List<Listed> find(long generation, long after, int count) {
-        Namespace space = namespaces.find(generation);
+        Namespace space = spaces.find(generation);
         List<Listed> found = new ArrayList<>();
         for (long from = Math.max(after, 0); space != null && from != KeyTable.END && found.size() < count; ) {
             from = space.objects.visitSegment(from, (object, key) -> {
@@ -116,7 +116,7 @@ record RangeMethods(Namespaces namespaces, int slot, int end) {
 
     private byte[] waiting() {
         List<Map<String, Object>> objects = new ArrayList<>();
-        for (Namespace space : namespaces.all()) {
+        for (Namespace space : spaces.all()) {
             space.room.byObject().stream()
                     .filter(waits -> !space.sealed && !waits.waiters.isEmpty())
                     .limit(MAX_LISTED - objects.size())
