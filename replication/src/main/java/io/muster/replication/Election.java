@@ -1,0 +1,154 @@
+package io.muster.replication;
+
+import io.muster.replication.Message.Vote;
+import io.muster.replication.Message.VoteRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A replica's part in choosing leaders. A pre-vote comes first, so that one that cannot win disturbs nobody (R2). */
+final class Election {
+    /** Backups that lose their leader at the same instant stand this far apart, so that they do not split the vote. */
+    private static final long STAGGER_MILLIS = 20;
+
+    private static final long FIRST_RETRY_MILLIS = 40;
+
+    private enum Stage {
+        NONE,
+        PRE_VOTE,
+        VOTE
+    }
+
+    private final RaftState state;
+    private final Set<Integer> supporters = new HashSet<>();
+    private Stage stage = Stage.NONE;
+    private long nextAttemptAt;
+    private int attempts;
+
+    Election(RaftState state) {
+        this.state = state;
+        standSoon(Replica.NOBODY);
+    }
+
+    /** There is a leader, or a newer term. */
+    void withdraw() {
+        stage = Stage.NONE;
+    }
+
+    void onLeaderFound() {
+        withdraw();
+        attempts = 0;
+    }
+
+    /** The leader is gone: stand in turn, in the order of the voters. */
+    void standSoon(int formerLeader) {
+        List<Integer> others = new ArrayList<>(state.log.membership().voters());
+        others.remove(Integer.valueOf(formerLeader));
+        int rank = others.contains(state.self) ? others.indexOf(state.self) : others.size();
+        nextAttemptAt = state.host.now() + rank * STAGGER_MILLIS;
+    }
+
+    /** Another replica has begun a newer term: give it time to win. */
+    void awaitCandidate() {
+        nextAttemptAt =
+                state.host.now() + FIRST_RETRY_MILLIS + state.host.random().nextLong(FIRST_RETRY_MILLIS);
+    }
+
+    /** Called while there is no leader. */
+    void standIfDue() {
+        if (state.host.now() >= nextAttemptAt && mayStand()) {
+            begin(Stage.PRE_VOTE);
+            retryAfter(FIRST_RETRY_MILLIS);
+            requestVotes();
+            count(state.self);
+        }
+    }
+
+    /** Skips the pre-vote: the leader itself has asked, or the group is new. */
+    void standNow() {
+        if (!mayStand()) {
+            return;
+        }
+        state.enterTerm(state.term() + 1);
+        state.voteFor(state.self);
+        begin(Stage.VOTE);
+        retryAfter(state.timing.electionMillis() / 2);
+        requestVotes();
+        count(state.self);
+    }
+
+    boolean isWon() {
+        return stage == Stage.VOTE && hasMajority();
+    }
+
+    void onRequest(int from, VoteRequest request, boolean hasLeader) {
+        boolean current = state.isTrusted() && request.term() == state.term();
+        boolean advanced = !request.last().isBefore(state.log.last());
+        boolean granted = current && advanced && (request.pre() ? !hasLeader : state.voteFor(from));
+        if (granted) {
+            long wait = request.pre() ? FIRST_RETRY_MILLIS : state.timing.electionMillis() / 2;
+            nextAttemptAt = Math.max(nextAttemptAt, state.host.now() + wait);
+            if (stage == Stage.PRE_VOTE && from < state.self) {
+                withdraw(); // Both are standing: one gives way, or they would split the vote.
+            }
+        } else if (current && !advanced && stage == Stage.NONE && attempts == 0) {
+            nextAttemptAt = state.host.now(); // The asker cannot win without this log, so do not wait for it.
+        }
+        send(from, request.pre(), new Vote(state.term(), request.pre(), request.term(), granted));
+    }
+
+    void onVote(int from, Vote vote) {
+        if (vote.granted() && vote.askedTerm() == state.term() && stage == (vote.pre() ? Stage.PRE_VOTE : Stage.VOTE)) {
+            count(from);
+        }
+    }
+
+    /** A voter whose removal is not committed may hold the only log that can win. */
+    private boolean mayStand() {
+        return state.isTrusted()
+                && state.host.isFitToLead()
+                && (state.log.membership().isVoter(state.self)
+                        || state.committedMembership().isVoter(state.self));
+    }
+
+    private void begin(Stage next) {
+        stage = next;
+        supporters.clear();
+    }
+
+    /** Waits longer after each failure, so that slow disks and links can finish an election too. */
+    private void retryAfter(long leastMillis) {
+        long wait = leastMillis << Math.min(attempts++ / 4, 3);
+        nextAttemptAt = state.host.now() + wait + state.host.random().nextLong(wait + 1);
+    }
+
+    private void requestVotes() {
+        boolean pre = stage == Stage.PRE_VOTE;
+        for (int voter : state.log.membership().voters()) {
+            if (voter != state.self) {
+                send(voter, pre, new VoteRequest(state.term(), pre, state.log.last()));
+            }
+        }
+    }
+
+    private void send(int node, boolean pre, Message message) {
+        if (pre) {
+            state.host.send(node, message);
+        } else {
+            state.sendWhenDurable(node, message);
+        }
+    }
+
+    private void count(int supporter) {
+        supporters.add(supporter);
+        if (stage == Stage.PRE_VOTE && hasMajority()) {
+            standNow();
+        }
+    }
+
+    private boolean hasMajority() {
+        Membership membership = state.log.membership();
+        return membership.voters().stream().filter(supporters::contains).count() >= membership.majority();
+    }
+}

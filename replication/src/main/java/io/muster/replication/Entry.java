@@ -1,0 +1,20 @@
+package io.muster.replication;
+
+import io.muster.protocol.ByteReader;
+
+/** One entry of a log. Its first byte is its kind; kinds from {@link #FIRST_COMMAND} up are the application's. */
+public record Entry(long term, byte[] bytes) {
+    public static final int FIRST_COMMAND = 2;
+
+    static final int NEW_TERM = 0;
+    static final int MEMBERSHIP = 1;
+
+    public int kind() {
+        return bytes[0];
+    }
+
+    /** Reads what follows the kind. */
+    public ByteReader body() {
+        return new ByteReader(bytes, 1, bytes.length - 1);
+    }
+}

@@ -1,0 +1,76 @@
+package io.muster.replication;
+
+import io.muster.replication.Message.Ack;
+
+/** What a leader knows of one other member, and how far it has sent its log there. */
+final class Feed {
+    /** The most bytes sent and not yet acknowledged. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    final int node;
+
+    /** The member's log is durable and equal to the leader's up to here. */
+    long matchIndex;
+
+    long sentIndex;
+    long confirmedRound;
+    long epoch;
+    long life;
+    long heardAt;
+    boolean trusted;
+    boolean fit;
+    boolean full;
+
+    /** The last index known to be in the member's log, or guessed to be: where the window starts. */
+    private long windowStart;
+
+    Feed(int node, long sentIndex, long now) {
+        this.node = node;
+        this.sentIndex = sentIndex;
+        windowStart = sentIndex;
+        heardAt = now;
+    }
+
+    void onAck(Ack ack, long now) {
+        if (ack.life() != life || !trusted) {
+            matchIndex = 0; // A restarted or recovering member may have less than it once said.
+        }
+        life = ack.life();
+        heardAt = now;
+        trusted = ack.trusted();
+        fit = ack.fit();
+        full = ack.full();
+        if (trusted) {
+            confirmedRound = Math.max(confirmedRound, ack.round());
+        }
+        if (ack.accepted()) {
+            matchIndex = Math.max(matchIndex, ack.index());
+            sentIndex = Math.max(sentIndex, matchIndex);
+            windowStart = Math.max(windowStart, matchIndex);
+        } else if (ack.epoch() == epoch) {
+            epoch++;
+            matchIndex = Math.min(matchIndex, ack.index());
+            sentIndex = Math.min(sentIndex, ack.index());
+            windowStart = sentIndex;
+        }
+    }
+
+    boolean hasAnswered() {
+        return life != 0;
+    }
+
+    boolean needsSnapshot(Log log) {
+        return sentIndex < log.base().index();
+    }
+
+    boolean canTakeEntries(Log log) {
+        return sentIndex < log.lastIndex()
+                && !needsSnapshot(log)
+                && log.bytesAfter(windowStart) - log.bytesAfter(sentIndex) < WINDOW_BYTES;
+    }
+
+    /** Whether it lacks no more than one window of the committed log. */
+    boolean keepsUp(Log log, long commit) {
+        return matchIndex >= log.base().index() && log.bytesAfter(matchIndex) - log.bytesAfter(commit) < WINDOW_BYTES;
+    }
+}

@@ -1,0 +1,92 @@
+package io.muster.replication;
+
+import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Append;
+
+/** Follows one leader in one term: takes its entries, and acknowledges them once they are durable. */
+final class Follower {
+    final int leader;
+
+    private final RaftState state;
+    private long heardAt;
+    private long matchedIndex;
+    private long ackedIndex;
+    private long trimIndex;
+    private long round;
+    private long epoch;
+    private boolean owesAck;
+
+    Follower(RaftState state, int leader) {
+        this.state = state;
+        this.leader = leader;
+    }
+
+    long silentMillis() {
+        return state.host.now() - heardAt;
+    }
+
+    long trimIndex() {
+        return trimIndex;
+    }
+
+    void onAppend(Append append) {
+        heardAt = state.host.now();
+        trimIndex = append.trimIndex();
+        owesAck |= append.round() > round; // Reads need no disk, so they do not wait for one.
+        round = Math.max(round, append.round());
+        epoch = append.epoch();
+        Log log = state.log;
+        if (!log.holds(append.previous())) {
+            long resumeAt = append.previous().index() > log.lastIndex() ? log.lastIndex() : state.commit();
+            send(false, resumeAt, append.isUrgent());
+            return;
+        }
+        long last = state.accept(append.previous().index(), append.entries());
+        matchedIndex = Math.max(matchedIndex, last);
+        state.commitThrough(Math.min(append.commit(), matchedIndex));
+        if (append.isUrgent()) {
+            acknowledge(true);
+        } else {
+            owesAck |= append.entries().isEmpty() || last <= ackedIndex;
+        }
+    }
+
+    /** Something that the leader goes by has changed. */
+    void oweAck() {
+        owesAck = true;
+    }
+
+    void flush() {
+        if (owesAck || durableMatch() > ackedIndex) {
+            acknowledge(false);
+        }
+    }
+
+    private void acknowledge(boolean urgent) {
+        owesAck = false;
+        ackedIndex = durableMatch();
+        send(true, ackedIndex, urgent);
+    }
+
+    /** Committed entries are the same in every leader's log, so they match without being compared. */
+    private long durableMatch() {
+        return Math.min(state.durableIndex(), Math.max(matchedIndex, state.commit()));
+    }
+
+    private void send(boolean accepted, long index, boolean urgent) {
+        ReplicaHost host = state.host;
+        host.send(
+                leader,
+                new Ack(
+                        state.term(),
+                        state.life,
+                        accepted,
+                        index,
+                        round,
+                        epoch,
+                        state.isTrusted(),
+                        host.isFitToLead(),
+                        host.isFull(),
+                        urgent));
+    }
+}

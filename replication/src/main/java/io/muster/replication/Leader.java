@@ -1,0 +1,301 @@
+package io.muster.replication;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Append;
+import io.muster.replication.Message.TakeOver;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Leads a group for one term: replicates entries, commits them, confirms reads and hands over. */
+public final class Leader {
+    private final RaftState state;
+    private final Log log;
+    private final List<Feed> feeds = new ArrayList<>();
+    private final List<Feed> voterFeeds = new ArrayList<>();
+    private final long firstIndex;
+    private long[] quorumScratch = new long[0];
+    private boolean selfVotes;
+    private long round;
+    private boolean roundWanted;
+    private boolean announceWanted;
+    private long lastBeat = -1;
+    private int successor = Replica.NOBODY;
+    private long handOverDeadline;
+    private long nextHandOverAt;
+
+    Leader(RaftState state) {
+        this.state = state;
+        log = state.log;
+        matchFeedsToMembership();
+        // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
+        state.append(new Entry(state.term(), new byte[] {Entry.NEW_TERM}));
+        firstIndex = log.lastIndex();
+    }
+
+    /** False while handing over: the successor could never catch up with a growing log. */
+    public boolean acceptsProposals() {
+        return successor == Replica.NOBODY;
+    }
+
+    public void propose(byte[] command) {
+        invariant(acceptsProposals() && command[0] >= Entry.FIRST_COMMAND, "a command can be proposed");
+        state.append(new Entry(state.term(), command));
+    }
+
+    /** A read that arrives now may run once this index is applied and its round is confirmed. */
+    public long readIndex() {
+        return Math.max(state.commit(), firstIndex);
+    }
+
+    /** Asks for a round that starts after now, and returns its number. */
+    public long nextRound() {
+        roundWanted = true;
+        return round + 1;
+    }
+
+    /** A majority still followed this leader after this round began. */
+    public long confirmedRound() {
+        return quorum(round, feed -> feed.confirmedRound);
+    }
+
+    /** Tells the backups the commit index now, rather than with the next entry or heartbeat. */
+    public void announceCommit() {
+        announceWanted = true;
+    }
+
+    public boolean isAnyBackupFull() {
+        for (Feed feed : voterFeeds) {
+            if (feed.full && isAlive(feed)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Members that are silent, recovering or far behind. */
+    public List<Integer> lagging() {
+        return feeds.stream()
+                .filter(feed -> !feed.trusted || !keepsUp(feed))
+                .map(feed -> feed.node)
+                .toList();
+    }
+
+    /** Starts to make the node the leader, if it is a voter that could take over at once. */
+    public void handOver(int node) {
+        Feed feed = feedOf(node);
+        long now = state.host.now();
+        if (acceptsProposals() && now >= nextHandOverAt && feed != null && couldLead(feed)) {
+            successor = node;
+            handOverDeadline = now + state.timing.electionMillis();
+            nextHandOverAt = handOverDeadline + state.timing.electionMillis();
+            offerTakeOver(feed);
+        }
+    }
+
+    /** Whether the membership may change or the group split: one change at a time, after a commit in this term (M1). */
+    public boolean isSettled() {
+        return acceptsProposals()
+                && state.commit() >= firstIndex
+                && state.committedMembership().version() == log.membership().version();
+    }
+
+    /** Takes the next safe step towards these voters. */
+    public void moveTo(long planVersion, List<Integer> target) {
+        if (isSettled() && planVersion >= log.membership().planVersion() && !target.isEmpty()) {
+            new Move(this, state, planVersion, target).step();
+        }
+    }
+
+    void changeMembership(Membership next) {
+        state.append(new Entry(
+                state.term(), next.write(new ByteWriter().u8(Entry.MEMBERSHIP)).toArray()));
+        matchFeedsToMembership();
+    }
+
+    void handOverToAny(List<Integer> candidates) {
+        voterFeeds.stream()
+                .filter(feed -> candidates.contains(feed.node) && couldLead(feed))
+                .max(Comparator.comparingLong(feed -> feed.matchIndex))
+                .ifPresent(feed -> handOver(feed.node));
+    }
+
+    void onAck(int from, Ack ack) {
+        Feed feed = feedOf(from);
+        if (feed == null) {
+            return;
+        }
+        invariant(
+                !ack.accepted() || ack.index() <= log.lastIndex(),
+                "a backup matches only entries that exist",
+                ack.index(),
+                log.lastIndex());
+        feed.onAck(ack, state.host.now());
+        if (from == successor) {
+            offerTakeOver(feed);
+        }
+    }
+
+    void onLinkClosed(int node) {
+        Feed feed = feedOf(node);
+        if (feed != null) {
+            feed.fit = false;
+        }
+        if (node == successor) {
+            successor = Replica.NOBODY;
+        }
+    }
+
+    /** Returns false if this replica should stop leading. */
+    boolean tick() {
+        long now = state.host.now();
+        if (now >= handOverDeadline) {
+            successor = Replica.NOBODY;
+        }
+        if (!state.host.isFitToLead()) {
+            handOverToAny(log.membership().voters());
+        }
+        // Beats fall on the same ticks in every group, so that each peer gets them in one packet.
+        long beat = now / state.timing.heartbeatMillis();
+        if (beat != lastBeat) {
+            lastBeat = beat;
+            feeds.forEach(this::heartbeat);
+        }
+        long majorityHeardAt = quorum(now, feed -> feed.trusted || !feed.hasAnswered() ? feed.heardAt : 0);
+        return now - majorityHeardAt < 2 * state.timing.electionMillis()
+                && state.committedMembership().has(state.self);
+    }
+
+    void advanceCommit() {
+        long agreed = quorum(state.durableIndex(), feed -> feed.trusted ? feed.matchIndex : 0);
+        if (agreed >= firstIndex && agreed > state.commit()) {
+            Membership before = state.committedMembership();
+            state.commitThrough(agreed);
+            Membership after = state.committedMembership();
+            if (before.version() != after.version()) {
+                announceCommit();
+                before.everyone().stream()
+                        .filter(node -> !after.has(node) && node != state.self)
+                        .forEach(node -> state.host.send(node, Recovery.testimony(state, 0)));
+            }
+        }
+    }
+
+    void flush() {
+        boolean mustSend = roundWanted || announceWanted;
+        if (roundWanted) {
+            round++;
+        }
+        roundWanted = announceWanted = false;
+        for (Feed feed : feeds) {
+            if (mustSend && !feed.canTakeEntries(log)) {
+                sendEmpty(feed, feed.sentIndex, false);
+            }
+            while (feed.canTakeEntries(log)) {
+                List<Entry> entries = log.entriesAfter(feed.sentIndex, RaftState.MESSAGE_BYTES);
+                send(feed, log.positionAt(feed.sentIndex), entries, false);
+                feed.sentIndex += entries.size();
+            }
+        }
+    }
+
+    /** Every member has the log up to here. */
+    long trimIndex() {
+        long index = state.commit();
+        for (Feed feed : feeds) {
+            index = Math.min(index, feed.matchIndex);
+        }
+        return index;
+    }
+
+    @Nullable
+    Feed feedOf(int node) {
+        for (Feed feed : feeds) {
+            if (feed.node == node) {
+                return feed;
+            }
+        }
+        return null;
+    }
+
+    boolean keepsUp(Feed feed) {
+        return isAlive(feed) && feed.keepsUp(log, state.commit());
+    }
+
+    private boolean isAlive(Feed feed) {
+        return feed.hasAnswered() && state.host.now() - feed.heardAt < state.timing.electionMillis();
+    }
+
+    private boolean couldLead(Feed feed) {
+        return feed.trusted && feed.fit && keepsUp(feed) && log.membership().isVoter(feed.node);
+    }
+
+    private void offerTakeOver(Feed feed) {
+        if (feed.matchIndex == log.lastIndex()) {
+            state.host.send(feed.node, new TakeOver(state.term()));
+        }
+    }
+
+    private void heartbeat(Feed feed) {
+        sendEmpty(feed, feed.matchIndex, true);
+        if (feed.needsSnapshot(log)) {
+            if (isAlive(feed)) {
+                state.host.sendSnapshot(feed.node);
+            }
+        } else if (feed.matchIndex < feed.sentIndex) {
+            sendEmpty(feed, feed.sentIndex, false); // It follows the entries, and so is rejected if they were lost.
+        }
+    }
+
+    private void sendEmpty(Feed feed, long afterIndex, boolean urgent) {
+        send(feed, afterIndex < log.base().index() ? Position.NOTHING : log.positionAt(afterIndex), List.of(), urgent);
+    }
+
+    private void send(Feed feed, Position previous, List<Entry> entries, boolean urgent) {
+        state.host.send(
+                feed.node,
+                new Append(
+                        state.term(),
+                        previous,
+                        entries,
+                        state.commit(),
+                        trimIndex(),
+                        round,
+                        feed.epoch,
+                        log.membership().version(),
+                        urgent));
+    }
+
+    /** The highest value that a majority of the voters has reached. */
+    private long quorum(long own, ToLongFunction<Feed> reached) {
+        int count = 0;
+        if (selfVotes) {
+            quorumScratch[count++] = own;
+        }
+        for (Feed feed : voterFeeds) {
+            quorumScratch[count++] = reached.applyAsLong(feed);
+        }
+        Arrays.sort(quorumScratch);
+        return quorumScratch[count - log.membership().majority()];
+    }
+
+    private void matchFeedsToMembership() {
+        Membership membership = log.membership();
+        feeds.removeIf(feed -> !membership.has(feed.node));
+        for (int node : membership.everyone()) {
+            if (node != state.self && feedOf(node) == null) {
+                feeds.add(new Feed(node, log.lastIndex(), state.host.now()));
+            }
+        }
+        voterFeeds.clear();
+        feeds.stream().filter(feed -> membership.isVoter(feed.node)).forEach(voterFeeds::add);
+        selfVotes = membership.isVoter(state.self);
+        quorumScratch = new long[membership.voters().size()];
+    }
+}

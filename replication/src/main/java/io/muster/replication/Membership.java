@@ -1,0 +1,86 @@
+package io.muster.replication;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Who belongs to a group. It changes by one node at a time and takes effect as soon as it is in a log.
+ *
+ * @param planVersion the newest placement plan that the group has followed
+ * @param admittedLife the life of the learner that this change made a voter, or 0
+ */
+public record Membership(
+        long version, long planVersion, List<Integer> voters, List<Integer> learners, long admittedLife) {
+    /** What a replica with no state knows. */
+    public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0);
+
+    public static Membership founding(List<Integer> voters, long planVersion) {
+        return new Membership(1, planVersion, List.copyOf(voters), List.of(), 0);
+    }
+
+    public boolean isVoter(int node) {
+        return voters.contains(node);
+    }
+
+    public boolean has(int node) {
+        return isVoter(node) || learners.contains(node);
+    }
+
+    public List<Integer> everyone() {
+        return Stream.concat(voters.stream(), learners.stream()).toList();
+    }
+
+    int majority() {
+        return voters.size() / 2 + 1;
+    }
+
+    Membership withLearner(int node, long plan) {
+        return new Membership(version + 1, plan, voters, plus(learners, node), 0);
+    }
+
+    Membership withVoter(int node, long life, long plan) {
+        return new Membership(version + 1, plan, plus(voters, node), minus(learners, node), life);
+    }
+
+    Membership without(int node, long plan) {
+        return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0);
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        out.varint(version).varint(planVersion).i64(admittedLife);
+        writeNodes(out, voters);
+        writeNodes(out, learners);
+        return out;
+    }
+
+    public static Membership read(ByteReader in) {
+        long version = in.varint();
+        long planVersion = in.varint();
+        long admittedLife = in.i64();
+        return new Membership(version, planVersion, readNodes(in), readNodes(in), admittedLife);
+    }
+
+    public static void writeNodes(ByteWriter out, List<Integer> nodes) {
+        out.varint(nodes.size());
+        nodes.forEach(out::varint);
+    }
+
+    public static List<Integer> readNodes(ByteReader in) {
+        List<Integer> nodes = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            nodes.add(in.natural());
+        }
+        return List.copyOf(nodes);
+    }
+
+    private static List<Integer> plus(List<Integer> nodes, int node) {
+        return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    }
+
+    private static List<Integer> minus(List<Integer> nodes, int node) {
+        return nodes.stream().filter(other -> other != node).toList();
+    }
+}

@@ -1,0 +1,88 @@
+package io.muster.replication;
+
+import java.util.List;
+
+/** What replicas of one group say to each other. */
+public sealed interface Message {
+    /** The sender's term. */
+    long term();
+
+    /** Whether it is small and must not wait behind data. */
+    default boolean isUrgent() {
+        return true;
+    }
+
+    /**
+     * From the leader. With no entries it is a heartbeat, or asks whether earlier ones arrived.
+     *
+     * @param trimIndex every member has the log up to here
+     * @param round the latest read round, which the reply confirms
+     * @param epoch rises each time the leader rewinds, so that it rewinds once for many rejections
+     */
+    record Append(
+            long term,
+            Position previous,
+            List<Entry> entries,
+            long commit,
+            long trimIndex,
+            long round,
+            long epoch,
+            long membershipVersion,
+            boolean isUrgent)
+            implements Message {}
+
+    /**
+     * To the leader.
+     *
+     * @param life names this run of the replica
+     * @param index if accepted, the log is durable and equal to the leader's up to here; if not, where to resume
+     * @param trusted false while recovering, when neither the index nor the round may be counted
+     * @param fit whether the sender could lead
+     * @param full whether the sender is short of memory or disk
+     */
+    record Ack(
+            long term,
+            long life,
+            boolean accepted,
+            long index,
+            long round,
+            long epoch,
+            boolean trusted,
+            boolean fit,
+            boolean full,
+            boolean isUrgent)
+            implements Message {}
+
+    /** A pre-vote asks about the term after {@code term}, and changes nothing. */
+    record VoteRequest(long term, boolean pre, Position last) implements Message {}
+
+    /** {@code askedTerm} is the request's term. */
+    record Vote(long term, boolean pre, long askedTerm, boolean granted) implements Message {}
+
+    /** The leader asks a backup that has its whole log to take over now. */
+    record TakeOver(long term) implements Message {}
+
+    /**
+     * Asks for a {@link Testimony}.
+     *
+     * @param asVoter the sender takes the receiver for a voter, which must answer even if it has no such replica
+     * @param forced the operator has accepted the risk, and {@code term} opens a new era
+     */
+    record Inquiry(long term, long life, long membershipVersion, boolean asVoter, boolean forced) implements Message {}
+
+    /** What a replica holds. {@code life} is the inquirer's, so an answer to an earlier run is never used. */
+    record Testimony(long term, long life, Position last, boolean lost, Membership committed, Membership latest)
+            implements Message {}
+
+    /** A recovering replica with no leader asks the most advanced one for its entries after an index. */
+    record Fetch(long term, long life, long afterIndex) implements Message {}
+
+    /** The answer to a {@link Fetch}. {@code last} is the end of the sender's log. */
+    record Copy(long term, long life, Position previous, List<Entry> entries, long commit, Position last)
+            implements Message {
+        @Override
+        public boolean isUrgent() {
+            return false;
+        }
+    }
+}

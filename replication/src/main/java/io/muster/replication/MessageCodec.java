@@ -1,0 +1,130 @@
+package io.muster.replication;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Append;
+import io.muster.replication.Message.Copy;
+import io.muster.replication.Message.Fetch;
+import io.muster.replication.Message.Inquiry;
+import io.muster.replication.Message.TakeOver;
+import io.muster.replication.Message.Testimony;
+import io.muster.replication.Message.Vote;
+import io.muster.replication.Message.VoteRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A message as bytes: its term, its kind, then its fields in order. */
+public final class MessageCodec {
+    private static final int APPEND = 0;
+    private static final int ACK = 1;
+    private static final int VOTE_REQUEST = 2;
+    private static final int VOTE = 3;
+    private static final int TAKE_OVER = 4;
+    private static final int INQUIRY = 5;
+    private static final int TESTIMONY = 6;
+    private static final int FETCH = 7;
+    private static final int COPY = 8;
+
+    private MessageCodec() {}
+
+    public static void write(ByteWriter out, Message message) {
+        out.varint(message.term());
+        switch (message) {
+            case Append m -> {
+                m.previous().write(out.u8(APPEND));
+                writeEntries(out, m.entries());
+                out.varint(m.commit()).varint(m.trimIndex()).varint(m.round()).varint(m.epoch());
+                out.varint(m.membershipVersion()).bool(m.isUrgent());
+            }
+            case Ack m -> {
+                out.u8(ACK)
+                        .i64(m.life())
+                        .bool(m.accepted())
+                        .varint(m.index())
+                        .varint(m.round())
+                        .varint(m.epoch());
+                out.bool(m.trusted()).bool(m.fit()).bool(m.full()).bool(m.isUrgent());
+            }
+            case VoteRequest m -> m.last().write(out.u8(VOTE_REQUEST).bool(m.pre()));
+            case Vote m -> out.u8(VOTE).bool(m.pre()).varint(m.askedTerm()).bool(m.granted());
+            case TakeOver _ -> out.u8(TAKE_OVER);
+            case Inquiry m ->
+                out.u8(INQUIRY)
+                        .i64(m.life())
+                        .varint(m.membershipVersion())
+                        .bool(m.asVoter())
+                        .bool(m.forced());
+            case Testimony m -> {
+                m.last().write(out.u8(TESTIMONY).i64(m.life()));
+                m.committed().write(out.bool(m.lost()));
+                m.latest().write(out);
+            }
+            case Fetch m -> out.u8(FETCH).i64(m.life()).varint(m.afterIndex());
+            case Copy m -> {
+                m.previous().write(out.u8(COPY).i64(m.life()));
+                writeEntries(out, m.entries());
+                m.last().write(out.varint(m.commit()));
+            }
+        }
+    }
+
+    public static Message read(ByteReader in) {
+        long term = in.varint();
+        int kind = in.u8();
+        return switch (kind) {
+            case APPEND ->
+                new Append(
+                        term,
+                        Position.read(in),
+                        readEntries(in),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.bool());
+            case ACK ->
+                new Ack(
+                        term,
+                        in.i64(),
+                        in.bool(),
+                        in.varint(),
+                        in.varint(),
+                        in.varint(),
+                        in.bool(),
+                        in.bool(),
+                        in.bool(),
+                        in.bool());
+            case VOTE_REQUEST -> new VoteRequest(term, in.bool(), Position.read(in));
+            case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
+            case TAKE_OVER -> new TakeOver(term);
+            case INQUIRY -> new Inquiry(term, in.i64(), in.varint(), in.bool(), in.bool());
+            case TESTIMONY ->
+                new Testimony(term, in.i64(), Position.read(in), in.bool(), Membership.read(in), Membership.read(in));
+            case FETCH -> new Fetch(term, in.i64(), in.varint());
+            case COPY -> new Copy(term, in.i64(), Position.read(in), readEntries(in), in.varint(), Position.read(in));
+            default -> throw new MalformedException("unknown replication message " + kind);
+        };
+    }
+
+    private static void writeEntries(ByteWriter out, List<Entry> entries) {
+        out.varint(entries.size());
+        for (Entry entry : entries) {
+            out.varint(entry.term()).blob(entry.bytes());
+        }
+    }
+
+    private static List<Entry> readEntries(ByteReader in) {
+        List<Entry> entries = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            Entry entry = new Entry(in.varint(), in.blob());
+            if (entry.bytes().length == 0) {
+                throw new MalformedException("a log entry is empty");
+            }
+            entries.add(entry);
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,195 @@
+package io.muster.replication;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** The state that all of a replica's roles share, and the one place that writes it to disk. */
+final class RaftState {
+    /** The most bytes of entries in one message, unless a single entry is larger. */
+    static final int MESSAGE_BYTES = 512 << 10;
+
+    final int self;
+    final ReplicaHost host;
+    final Timing timing;
+    final Log log;
+
+    /** Names this run of the replica. */
+    final long life;
+
+    private final Deque<Write> unsynced = new ArrayDeque<>();
+    private final Deque<Held> held = new ArrayDeque<>();
+    private long term;
+    private int votedFor;
+    private long commit;
+    private long savedCommit;
+    private long trustedLineage;
+    private long trustedAfter;
+    private boolean lost;
+    private long durableIndex;
+
+    private record Write(long ticket, long index) {}
+
+    private record Held(long ticket, int node, Message message) {}
+
+    RaftState(int self, ReplicaHost host, Timing timing, HardState saved, Log log, long durableIndex) {
+        this.self = self;
+        this.host = host;
+        this.timing = timing;
+        this.log = log;
+        this.durableIndex = durableIndex;
+        life = host.random().nextLong() | 1;
+        term = saved.term();
+        votedFor = saved.votedFor();
+        commit = Math.clamp(saved.commit(), log.base().index(), log.lastIndex());
+        savedCommit = commit;
+        trustedLineage = saved.trustedLineage();
+        trustedAfter = saved.trustedAfter();
+        lost = saved.lost();
+    }
+
+    long term() {
+        return term;
+    }
+
+    long commit() {
+        return commit;
+    }
+
+    long durableIndex() {
+        return durableIndex;
+    }
+
+    /** Whether this replica may vote, campaign, confirm reads and have its acknowledgements counted. */
+    boolean isTrusted() {
+        return trustedLineage == host.lineage();
+    }
+
+    boolean isLost() {
+        return lost;
+    }
+
+    Membership committedMembership() {
+        return log.membershipAt(commit);
+    }
+
+    HardState hardState() {
+        return new HardState(term, votedFor, commit, trustedLineage, trustedAfter, lost);
+    }
+
+    void enterTerm(long newTerm) {
+        invariant(newTerm > term, "terms rise", term, newTerm);
+        term = newTerm;
+        votedFor = Replica.NOBODY;
+        save();
+    }
+
+    /** Gives this term's vote to the node, unless another has it. */
+    boolean voteFor(int node) {
+        if (votedFor == Replica.NOBODY) {
+            votedFor = node;
+            save();
+        }
+        return votedFor == node;
+    }
+
+    /** Ends recovery. An earlier life may have voted in this term, so this one will not. */
+    void trust() {
+        votedFor = self;
+        trustedLineage = host.lineage();
+        trustedAfter = log.lastIndex();
+        lost = false;
+        save();
+    }
+
+    void commitThrough(long index) {
+        if (index <= commit) {
+            return;
+        }
+        invariant(index <= log.lastIndex(), "only entries in the log are committed", index, log.lastIndex());
+        Membership before = committedMembership();
+        commit = index;
+        if (before.version() != committedMembership().version()) {
+            save(); // Or after a restart, recovery would wait for a voter that is gone for good.
+        }
+    }
+
+    void saveCommit() {
+        if (commit != savedCommit) {
+            save();
+        }
+    }
+
+    void append(Entry entry) {
+        log.append(entry);
+        host.append(log.lastIndex(), entry);
+        awaitDurable(log.lastIndex());
+    }
+
+    /** Makes the log agree with entries that follow an index it holds, and returns the index of the last. */
+    long accept(long previousIndex, List<Entry> entries) {
+        long index = previousIndex;
+        for (Entry entry : entries) {
+            index++;
+            if (log.holds(new Position(entry.term(), index))) {
+                continue;
+            }
+            if (index <= log.lastIndex()) {
+                invariant(index > commit, "a committed entry is never replaced", index, commit);
+                log.truncateFrom(index);
+                forgetDurableAfter(index - 1);
+            }
+            append(entry);
+        }
+        return index;
+    }
+
+    /** Moves to a snapshot whose adoption has just been written. */
+    void install(Position position, Membership membership) {
+        if (log.holds(position)) {
+            log.trimThrough(position.index());
+        } else {
+            forgetDurableAfter(commit);
+            log.reset(position, membership);
+            awaitDurable(position.index());
+        }
+        commit = position.index();
+    }
+
+    /** Sends once everything written so far is durable, as a vote or a request for one must be. */
+    void sendWhenDurable(int node, Message message) {
+        held.add(new Held(host.written(), node, message));
+    }
+
+    void noticeSync() {
+        long synced = host.synced();
+        while (!unsynced.isEmpty() && unsynced.getFirst().ticket() <= synced) {
+            durableIndex = Math.max(durableIndex, unsynced.removeFirst().index());
+        }
+        while (!held.isEmpty() && held.getFirst().ticket() <= synced) {
+            Held next = held.removeFirst();
+            host.send(next.node(), next.message());
+        }
+    }
+
+    boolean awaitsDisk() {
+        return !unsynced.isEmpty() || !held.isEmpty();
+    }
+
+    void awaitDurable(long index) {
+        unsynced.add(new Write(host.written(), index));
+    }
+
+    /** Writes under way no longer vouch for these indexes, which are about to name other entries. */
+    private void forgetDurableAfter(long index) {
+        durableIndex = Math.min(durableIndex, index);
+        unsynced.removeIf(write -> write.index() > index);
+    }
+
+    private void save() {
+        savedCommit = commit;
+        host.save(hardState());
+    }
+}

@@ -1,0 +1,212 @@
+package io.muster.replication;
+
+import io.muster.replication.Message.Copy;
+import io.muster.replication.Message.Fetch;
+import io.muster.replication.Message.Inquiry;
+import io.muster.replication.Message.Testimony;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Makes a replica whose disk may be old or empty safe to count again (D1-D5). Whatever an earlier life promised, some
+ * other voter knows of it: so this one hears from every other voter, takes the highest term, and makes its log at
+ * least as advanced as theirs. A leader's feed does the copying if there is a leader.
+ */
+final class Recovery {
+    private static final long ASK_EVERY_MILLIS = 100;
+
+    /** How long a forced recovery listens before it goes on with the witnesses it has. */
+    private static final long FORCED_WAIT_MILLIS = 1000;
+
+    private final RaftState state;
+    private final Map<Integer, Testimony> testimonies = new TreeMap<>();
+    private final Map<Integer, Membership> proposed = new TreeMap<>();
+    private final Set<Integer> acquaintances = new TreeSet<>();
+    private Membership committed = Membership.UNKNOWN;
+    private long nextAskAt;
+    private long forcedAt = -1;
+    private int donor = Replica.NOBODY;
+    private long copiedIndex;
+    private long nextFetchAt;
+
+    Recovery(RaftState state) {
+        this.state = state;
+    }
+
+    /** The log's end is the one in memory: an entry that is not yet durable may have been acknowledged elsewhere. */
+    static Testimony testimony(RaftState state, long inquirerLife) {
+        return new Testimony(
+                state.term(),
+                inquirerLife,
+                state.log.last(),
+                state.isLost(),
+                state.committedMembership(),
+                state.log.membership());
+    }
+
+    /** A replica with no state learns whom to ask from those who write to it. */
+    void meet(int node) {
+        if (acquaintances.add(node)) {
+            nextAskAt = 0;
+        }
+    }
+
+    void force() {
+        forcedAt = state.host.now();
+        nextAskAt = 0;
+    }
+
+    void onTestimony(int from, Testimony testimony) {
+        if (testimony.life() != state.life) {
+            return;
+        }
+        Set<Integer> asked = witnesses();
+        testimonies.merge(from, testimony, Recovery::moreUseful);
+        proposed.put(from, testimony.latest());
+        learnCommitted(testimony.committed());
+        if (!asked.containsAll(witnesses())) {
+            nextAskAt = 0;
+        }
+    }
+
+    /** Returns true once the replica can be trusted. */
+    boolean step(boolean hasLeader) {
+        if (state.log.membership().admittedLife() == state.life) {
+            return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
+        }
+        learnCommitted(state.committedMembership());
+        askIfDue();
+        if (!hasEnoughWitnesses()) {
+            return false;
+        }
+        int best = Replica.NOBODY;
+        Position target = Position.BIRTH;
+        for (Map.Entry<Integer, Testimony> witness : testimonies.entrySet()) {
+            if (!witness.getValue().last().isBefore(target)) {
+                best = witness.getKey();
+                target = witness.getValue().last();
+            }
+        }
+        if (!state.log.last().isBefore(target)) {
+            return state.durableIndex() >= Math.min(target.index(), state.log.lastIndex());
+        }
+        copyFrom(hasLeader ? Replica.NOBODY : best);
+        return false;
+    }
+
+    /** The voters whose word is still needed, or who must be refilled first. */
+    List<Integer> waitingFor() {
+        List<Integer> silent = witnesses().stream()
+                .filter(node -> !testimonies.containsKey(node))
+                .toList();
+        return !silent.isEmpty() || hasEnoughWitnesses()
+                ? silent
+                : witnesses().stream().filter(this::isLost).toList();
+    }
+
+    /** Only a log at least as advanced may replace entries here, so none that was committed is lost. */
+    void onCopy(int from, Copy copy) {
+        if (from != donor || copy.life() != state.life || copy.last().isBefore(state.log.last())) {
+            return;
+        }
+        if (!state.log.holds(copy.previous())) {
+            copiedIndex = 0;
+            return;
+        }
+        copiedIndex = state.accept(copy.previous().index(), copy.entries());
+        state.commitThrough(Math.min(copy.commit(), copiedIndex));
+        if (!copy.entries().isEmpty()) {
+            nextFetchAt = 0;
+        }
+    }
+
+    static void onFetch(RaftState state, int from, Fetch fetch) {
+        Log log = state.log;
+        if (fetch.afterIndex() < log.base().index()) {
+            state.host.sendSnapshot(from);
+        } else if (fetch.afterIndex() <= log.lastIndex()) {
+            List<Entry> entries = log.entriesAfter(fetch.afterIndex(), RaftState.MESSAGE_BYTES);
+            state.host.send(
+                    from,
+                    new Copy(
+                            state.term(),
+                            fetch.life(),
+                            log.positionAt(fetch.afterIndex()),
+                            entries,
+                            state.commit(),
+                            log.last()));
+        }
+    }
+
+    /**
+     * Any answer to this life will do. The earliest position is a target that holds still under load, and one that the
+     * witness still has if it crashes and loses its unsynced tail.
+     */
+    private static Testimony moreUseful(Testimony old, Testimony fresh) {
+        return old.lost() || (!fresh.lost() && fresh.last().isBefore(old.last())) ? fresh : old;
+    }
+
+    private void copyFrom(int node) {
+        if (node != donor) {
+            donor = node;
+            copiedIndex = 0;
+            nextFetchAt = 0;
+        }
+        if (donor != Replica.NOBODY && state.host.now() >= nextFetchAt) {
+            nextFetchAt = state.host.now() + 2 * ASK_EVERY_MILLIS;
+            long after = Math.clamp(copiedIndex, state.commit(), state.log.lastIndex());
+            state.host.send(donor, new Fetch(state.term(), state.life, after));
+        }
+    }
+
+    private void askIfDue() {
+        if (state.host.now() < nextAskAt) {
+            return;
+        }
+        nextAskAt = state.host.now() + ASK_EVERY_MILLIS;
+        boolean knowsVoters = committed.version() > 0;
+        for (int node : knowsVoters ? witnesses() : acquaintances) {
+            state.host.send(
+                    node, new Inquiry(state.term(), state.life, committed.version(), knowsVoters, forcedAt >= 0));
+        }
+    }
+
+    private boolean hasEnoughWitnesses() {
+        if (forcedAt >= 0) {
+            return state.host.now() - forcedAt >= FORCED_WAIT_MILLIS;
+        }
+        return committed.version() > 0
+                && testimonies.keySet().containsAll(witnesses())
+                && memberships()
+                        .allMatch(one ->
+                                one.voters().stream().filter(this::isLost).count() < one.majority());
+    }
+
+    private boolean isLost(int node) {
+        Testimony testimony = testimonies.get(node);
+        return node == state.self ? state.isLost() : testimony != null && testimony.lost();
+    }
+
+    private void learnCommitted(Membership membership) {
+        if (membership.version() > committed.version()) {
+            committed = membership;
+        }
+    }
+
+    /** The newest committed membership, and any later one that may be in force somewhere. */
+    private Stream<Membership> memberships() {
+        Stream<Membership> known = Stream.concat(Stream.of(state.log.membership()), proposed.values().stream());
+        return Stream.concat(Stream.of(committed), known.filter(one -> one.version() > committed.version()));
+    }
+
+    private Set<Integer> witnesses() {
+        Set<Integer> nodes = new TreeSet<>();
+        memberships().forEach(one -> nodes.addAll(one.voters()));
+        nodes.remove(state.self);
+        return nodes;
+    }
+}

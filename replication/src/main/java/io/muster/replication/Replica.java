@@ -1,0 +1,313 @@
+package io.muster.replication;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Append;
+import io.muster.replication.Message.Copy;
+import io.muster.replication.Message.Fetch;
+import io.muster.replication.Message.Inquiry;
+import io.muster.replication.Message.TakeOver;
+import io.muster.replication.Message.Testimony;
+import io.muster.replication.Message.Vote;
+import io.muster.replication.Message.VoteRequest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's Raft on one node, free of I/O. Its owner feeds it messages and ticks, calls {@link #advance()} and {@link
+ * #flush()} after each batch of them and whenever the disk has synced, and applies the log up to {@link #commit()}.
+ */
+public final class Replica {
+    public static final int NOBODY = -1;
+
+    /** A term's bits above these count forced recoveries: its era. */
+    private static final int ERA_SHIFT = 40;
+
+    private static final long HOUSEKEEPING_MILLIS = 1000;
+
+    private final RaftState state;
+    private final ReplicaHost host;
+    private final Election election;
+    private @Nullable Leader leader;
+    private @Nullable Follower follower;
+    private @Nullable Recovery recovery;
+    private long newestMembershipSeen;
+    private long nextHousekeepingAt;
+
+    /** With {@code durable} false, the log counts only once the writes made so far have been synced. */
+    public Replica(int self, ReplicaHost host, Timing timing, HardState saved, Log log, boolean durable) {
+        this.host = host;
+        state = new RaftState(self, host, timing, saved, log, durable ? log.lastIndex() : 0);
+        if (!durable) {
+            state.awaitDurable(log.lastIndex());
+        }
+        election = new Election(state);
+        recovery = state.isTrusted() ? null : new Recovery(state);
+    }
+
+    public long term() {
+        return state.term();
+    }
+
+    public long commit() {
+        return state.commit();
+    }
+
+    public Log log() {
+        return state.log;
+    }
+
+    public HardState hardState() {
+        return state.hardState();
+    }
+
+    /** Present while this replica leads; a new object for each term. */
+    public @Nullable Leader leader() {
+        return leader;
+    }
+
+    /** The node that is believed to lead, or {@link #NOBODY}. */
+    public int leaderId() {
+        return leader != null ? state.self : follower != null ? follower.leader : NOBODY;
+    }
+
+    public boolean isRecovering() {
+        return recovery != null;
+    }
+
+    public List<Integer> waitingFor() {
+        return recovery == null ? List.of() : recovery.waitingFor();
+    }
+
+    public boolean awaitsDisk() {
+        return state.awaitsDisk();
+    }
+
+    /** Every member has the log up to here, as far as is known. */
+    public long trimIndex() {
+        return leader != null ? leader.trimIndex() : follower != null ? follower.trimIndex() : 0;
+    }
+
+    public void receive(int from, Message message) {
+        if (!observeTerm(message.term(), message instanceof Inquiry inquiry && inquiry.forced())) {
+            return;
+        }
+        if (recovery != null) {
+            recovery.meet(from);
+        }
+        switch (message) {
+            case Append append -> onAppend(from, append);
+            case Ack ack -> {
+                if (leader != null && ack.term() == term()) {
+                    leader.onAck(from, ack);
+                }
+            }
+            case VoteRequest request -> election.onRequest(from, request, hasLiveLeader());
+            case Vote vote -> election.onVote(from, vote);
+            case TakeOver takeOver -> {
+                if (takeOver.term() == term() && leaderId() == from) {
+                    standNow();
+                }
+            }
+            case Inquiry inquiry -> {
+                newestMembershipSeen =
+                        Math.max(newestMembershipSeen, inquiry.asVoter() ? inquiry.membershipVersion() : 0);
+                host.send(from, Recovery.testimony(state, inquiry.life()));
+            }
+            case Testimony testimony -> onTestimony(from, testimony);
+            case Fetch fetch -> Recovery.onFetch(state, from, fetch);
+            case Copy copy -> {
+                if (recovery != null && follower == null) {
+                    recovery.onCopy(from, copy);
+                }
+            }
+        }
+        leadIfElected();
+    }
+
+    /** Returns false if the term shows that this replica's data has to go. */
+    public boolean observeTerm(long term, boolean forced) {
+        if (term <= term()) {
+            return true;
+        }
+        if (term >>> ERA_SHIFT > term() >>> ERA_SHIFT && !forced && state.log.lastIndex() > 0) {
+            host.superseded(term);
+            return false;
+        }
+        state.enterTerm(term);
+        election.withdraw();
+        if (leaderId() != NOBODY) {
+            loseLeader(NOBODY);
+        }
+        return true;
+    }
+
+    public void tick() {
+        if (leader != null && !leader.tick()) {
+            loseLeader(state.self);
+        } else if (follower != null && follower.silentMillis() >= state.timing.electionMillis()) {
+            loseLeader(follower.leader);
+        }
+        if (host.now() >= nextHousekeepingAt) {
+            boolean first = nextHousekeepingAt == 0;
+            nextHousekeepingAt = (host.now() / HOUSEKEEPING_MILLIS + 1) * HOUSEKEEPING_MILLIS;
+            state.saveCommit();
+            if (leaderId() == NOBODY && !first) {
+                askWhetherRemoved();
+            }
+        }
+    }
+
+    /** A closed connection is far better evidence of death than silence, so the election starts at once. */
+    public void onLinkClosed(int node) {
+        if (leader != null) {
+            leader.onLinkClosed(node);
+        } else if (leaderId() == node) {
+            loseLeader(node);
+        }
+    }
+
+    /** Takes in what the disk and the messages so far allow: commits, the end of recovery, an election. */
+    public void advance() {
+        state.noticeSync();
+        if (recovery != null && recovery.step(follower != null)) {
+            recovery = null;
+            state.trust();
+            election.standSoon(NOBODY);
+            if (follower != null) {
+                follower.oweAck();
+            }
+        }
+        if (leaderId() == NOBODY) {
+            election.standIfDue();
+            leadIfElected();
+        }
+        if (leader != null) {
+            leader.advanceCommit();
+        }
+    }
+
+    /** Sends the entries and acknowledgements that have gathered. */
+    public void flush() {
+        if (leader != null) {
+            leader.flush();
+        } else if (follower != null) {
+            follower.flush();
+        }
+    }
+
+    /** Stands for election without a pre-vote. */
+    public void standNow() {
+        long before = term();
+        election.standNow();
+        if (term() != before) {
+            leader = null;
+            follower = null;
+        }
+    }
+
+    /** Writes the commit index down, so that a restart replays this far by itself. */
+    public void saveCommit() {
+        state.saveCommit();
+    }
+
+    /** Whether a snapshot at this position would bring the replica forward. */
+    public boolean wantsSnapshot(Position position) {
+        return leader == null && position.index() > commit();
+    }
+
+    /** Whether the entries after a snapshot's position are still good. */
+    public boolean holds(Position position) {
+        return state.log.holds(position);
+    }
+
+    /** Moves to a wanted snapshot whose adoption has just been written. */
+    public void install(Position position, Membership membership) {
+        state.install(position, membership);
+    }
+
+    /** Recovers without the witnesses that do not answer, at the risk of losing what only they hold. */
+    public boolean forceRecovery() {
+        if (recovery == null) {
+            return false;
+        }
+        observeTerm(((term() >>> ERA_SHIFT) + 1) << ERA_SHIFT, true);
+        recovery.force();
+        return true;
+    }
+
+    /**
+     * The state for the replica that this one's split makes. A split that is newer than this replica's last recovery
+     * cannot have been applied here before, so its child has no past to make up for.
+     */
+    public HardState childState(long splitIndex, long childTerm) {
+        HardState parent = hardState();
+        boolean firstLife = recovery == null && splitIndex > parent.trustedAfter();
+        long term = Math.max(childTerm, Position.BIRTH.term());
+        return new HardState(term, NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
+    }
+
+    private void onAppend(int from, Append append) {
+        if (append.term() < term()) {
+            host.send(from, new Vote(term(), true, append.term(), false)); // Any refusal tells it the newer term.
+            return;
+        }
+        invariant(leader == null, "a term has one leader", term(), from);
+        if (follower == null) {
+            follower = new Follower(state, from);
+            election.onLeaderFound();
+        }
+        invariant(follower.leader == from, "a term has one leader", follower.leader, from);
+        newestMembershipSeen = Math.max(newestMembershipSeen, append.membershipVersion());
+        follower.onAppend(append);
+    }
+
+    private void onTestimony(int from, Testimony testimony) {
+        Membership committed = testimony.committed();
+        long known = Math.max(newestMembershipSeen, state.log.membership().version());
+        boolean newer = committed.version() > known || (committed.version() == known && leaderId() == NOBODY);
+        if (newer
+                && committed.version() > 0
+                && !committed.has(state.self)
+                && !testimony.latest().has(state.self)) {
+            host.removed(committed);
+        } else if (recovery != null) {
+            recovery.onTestimony(from, testimony);
+        }
+    }
+
+    private void askWhetherRemoved() {
+        Membership membership = state.log.membership();
+        Stream.concat(membership.everyone().stream(), host.plannedNodes().stream())
+                .distinct()
+                .filter(node -> node != state.self)
+                .forEach(node -> host.send(node, new Inquiry(term(), state.life, membership.version(), false, false)));
+    }
+
+    /** Slightly sooner than this replica's own timeout, so that the first backup to stand is not turned down. */
+    private boolean hasLiveLeader() {
+        return leader != null
+                || (follower != null
+                        && follower.silentMillis() < state.timing.electionMillis() - state.timing.heartbeatMillis());
+    }
+
+    private void leadIfElected() {
+        if (election.isWon()) {
+            election.onLeaderFound();
+            follower = null;
+            leader = new Leader(state);
+        }
+    }
+
+    private void loseLeader(int former) {
+        leader = null;
+        follower = null;
+        if (former == NOBODY) {
+            election.awaitCandidate();
+        } else {
+            election.standSoon(former);
+        }
+    }
+}

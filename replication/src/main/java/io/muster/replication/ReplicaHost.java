@@ -1,0 +1,44 @@
+package io.muster.replication;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Everything outside a replica: time, randomness, disk and network. No method may call back into the replica. */
+public interface ReplicaHost {
+    /** Milliseconds that leave out this node's own pauses. */
+    long now();
+
+    RandomGenerator random();
+
+    void send(int node, Message message);
+
+    /** Writes the entry in place of any at this index or later. Writes become durable in order. */
+    void append(long index, Entry entry);
+
+    void save(HardState state);
+
+    /** All writes so far are durable once {@link #synced()} reaches this. */
+    long written();
+
+    long synced();
+
+    /** Differs from the last run's unless the disk is proven to hold all that run synced. */
+    long lineage();
+
+    /** False while the disk is stalled or the node is stopping. */
+    boolean isFitToLead();
+
+    boolean isFull();
+
+    /** Where the group is meant to be. A replica that all its peers have left behind asks there. */
+    List<Integer> plannedNodes();
+
+    /** The node needs entries that are gone. Repeated for as long as that is so. */
+    void sendSnapshot(int node);
+
+    /** The group has committed this membership, which leaves this replica out. */
+    void removed(Membership proof);
+
+    /** The others were forced to recover without this replica, so its data may contradict theirs and must go. */
+    void superseded(long term);
+}

@@ -1,0 +1,10 @@
+package io.muster.replication;
+
+/**
+ * How quickly silence is taken for death. Safety never depends on it.
+ *
+ * @param electionMillis the least silence after which a backup looks for a new primary
+ */
+public record Timing(long heartbeatMillis, long electionMillis) {
+    public static final Timing DEFAULT = new Timing(100, 500);
+}
