@@ -79,10 +79,10 @@ public final class Leader {
         return false;
     }
 
-    /** Members that are silent, recovering or far behind. */
+    /** Members that are silent, recovering, stopping or far behind. */
     public List<Integer> lagging() {
         return feeds.stream()
-                .filter(feed -> !feed.trusted || !keepsUp(feed))
+                .filter(feed -> !feed.trusted || !feed.fit || !keepsUp(feed))
                 .map(feed -> feed.node)
                 .toList();
     }

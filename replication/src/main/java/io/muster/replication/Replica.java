@@ -128,7 +128,7 @@ public final class Replica {
     }
 
     /** Returns false if the term shows that this replica's data has to go. */
-    public boolean observeTerm(long term, boolean forced) {
+    private boolean observeTerm(long term, boolean forced) {
         if (term <= term()) {
             return true;
         }
@@ -206,6 +206,16 @@ public final class Replica {
             leader = null;
             follower = null;
         }
+    }
+
+    /** Lets another replica stand first. */
+    public void awaitCandidate() {
+        election.awaitCandidate();
+    }
+
+    /** Takes note of a snapshot's sender's term, which no entry in it exceeds. False if this replica has to go. */
+    public boolean admitsSnapshotFrom(long senderTerm) {
+        return observeTerm(senderTerm, false);
     }
 
     /** Writes the commit index down, so that a restart replays this far by itself. */

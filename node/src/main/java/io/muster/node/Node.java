@@ -1,0 +1,362 @@
+package io.muster.node;
+
+import io.muster.node.group.Condition;
+import io.muster.node.group.Group;
+import io.muster.node.group.Groups;
+import io.muster.node.group.Services;
+import io.muster.node.link.Leadership;
+import io.muster.node.link.NodeClock;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.Home;
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Housekeeper;
+import io.muster.placement.LocalNode;
+import io.muster.placement.ReplicaReport;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+import io.muster.replication.MessageCodec;
+import io.muster.state.Slots;
+import io.muster.storage.Store;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.random.RandomGeneratorFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A whole node, with no sockets, threads or clocks of its own. One thread owns it: that thread hands it packets and
+ * runs its tasks, and calls {@link #turn()} after each batch of them and at least every {@link #TICK_MILLIS}.
+ */
+public final class Node {
+    public static final long TICK_MILLIS = 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    /** A node that hears no peer for this long after its start goes by its own cluster time. */
+    private static final long START_ALONE_MILLIS = 1000;
+
+    /** Time for a stopping node's last redirects and replies to get out. */
+    private static final long LINGER_MILLIS = 200;
+
+    private static final long HOUSEKEEPING_MILLIS = 40;
+
+    private final int id;
+    private final NodeSettings settings;
+    private final Surroundings outside;
+    private final NodeClock clock;
+    private final Peers peers;
+    private final Relays relays = new Relays();
+    private final Postbox postbox;
+    private final Condition condition;
+    private final Groups groups;
+    private final Router router;
+    private final Home home = new RelayHome();
+    private final SystemCalls systemCalls;
+    private final Housekeeper housekeeper;
+    private final long startedAt;
+    private volatile ClusterMap map;
+    private volatile boolean serving;
+    private boolean stopping;
+    private boolean hadInput;
+    private long nextTickAt;
+    private long nextHousekeepingAt;
+    private long lastLedAt;
+
+    /** Restores the snapshots and replays the log, which takes time in proportion to the data. */
+    public Node(Seat seat, Store.Contents contents, NodeSettings settings, Surroundings outside) {
+        this.settings = settings;
+        this.outside = outside;
+        id = seat.node();
+        map = seat.map();
+        clock = new NodeClock(outside.nanoClock());
+        peers = new Peers(
+                id,
+                outside.network(),
+                clock,
+                node -> map().addressOf(node),
+                packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
+        postbox = new Postbox(id, peers, relays);
+        condition = new Condition(outside.store(), settings);
+        groups = new Groups(new Services(
+                id,
+                settings,
+                clock,
+                outside.random(),
+                outside.store(),
+                outside.states(),
+                peers,
+                postbox,
+                condition,
+                group -> map().nodesOf(group)));
+        router = new Router(id, map, clock, peers, relays, groups::onCalls, settings.timing());
+        systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
+        groups.load(contents);
+        startedAt = clock.now();
+        serving = map.servingAddresses().size() == 1 && !groups.all().isEmpty();
+        housekeeper =
+                new Housekeeper(new Housekeeping(), map, settings.housekeeping(), outside.random(), outside.self());
+    }
+
+    /** Makes a relay that the given thread will own. */
+    public Relay newRelay(Executor relayThread) {
+        // Client ids are 128 random bits, so they need a generator with more state than that.
+        byte[] seed = new byte[32];
+        outside.random().nextBytes(seed);
+        RandomGenerator random = RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed);
+        Relay relay = new Relay(
+                home,
+                relays.count(),
+                router.groupIds(),
+                settings.queuedBytes(),
+                settings.forgetAfterMillis() / 2,
+                random);
+        relays.add(relay, relayThread);
+        return relay;
+    }
+
+    /** Takes a packet from a peer. The array is kept, and must not change. */
+    public void receive(int peer, byte[] packet) {
+        peers.heardFrom(peer);
+        try {
+            ByteReader in = new ByteReader(packet);
+            clock.observePeer(in.varint());
+            if (!serving && !stopping && peer != id) {
+                serving = true;
+            }
+            while (in.hasMore()) {
+                dispatch(peer, in);
+            }
+        } catch (MalformedException e) {
+            LOG.error("Node {} sent a malformed packet: {}", peer, e.getMessage());
+            outside.network().reset(peer);
+        }
+    }
+
+    /** A link to the peer broke or could not be opened, so packets may have been lost. */
+    public void linkClosed(int peer) {
+        groups.onLinkClosed(peer);
+        router.onLinkClosed(peer);
+    }
+
+    /** Steps the groups that have work, then writes the log once and each link once. Returns whether work is left. */
+    public boolean turn() {
+        clock.advance();
+        if (clock.now() >= nextTickAt) {
+            tick(clock.now());
+        }
+        boolean more = groups.step();
+        outside.store().flush();
+        systemCalls.turn();
+        postbox.flush();
+        peers.flush();
+        more |= groups.stepBackground(!hadInput && !more);
+        hadInput = false;
+        outside.store().flush();
+        peers.flush();
+        return more;
+    }
+
+    /** Hands over this node's primaries and sends its clients elsewhere. */
+    public void beginShutdown() {
+        stopping = true;
+        serving = false;
+        lastLedAt = clock.now();
+        condition.stop();
+        relays.tellAll(Relay::moveEveryoneOn);
+    }
+
+    public boolean isReadyToStop() {
+        return stopping && clock.now() - lastLedAt >= LINGER_MILLIS;
+    }
+
+    public boolean isRemoved() {
+        return housekeeper.isRemoved();
+    }
+
+    public ClusterMap map() {
+        return map;
+    }
+
+    public NodeStatus status() {
+        return new NodeStatus(
+                id,
+                map.version(),
+                reports(),
+                condition.isFull(),
+                outside.store().logBytes(),
+                groups.digestsCompared(),
+                groups.digestMismatches());
+    }
+
+    /** This node's replicas, for looking at. */
+    public Collection<Group> replicas() {
+        return Collections.unmodifiableCollection(groups.all());
+    }
+
+    private List<ReplicaReport> reports() {
+        return groups.all().stream().map(Group::report).toList();
+    }
+
+    private void dispatch(int peer, ByteReader in) {
+        switch (Topic.read(in)) {
+            case REPLICATION -> {
+                hadInput = true;
+                groups.onMessage(peer, in.upTo(Slots.DIRECTORY), MessageCodec.read(in));
+            }
+            case CALLS -> {
+                hadInput = true;
+                int group = in.natural();
+                Envelopes.Kind kind = Envelopes.Kind.read(in);
+                int length = in.count();
+                groups.onCalls(peer, group, kind, in.array(), in.skip(length), length);
+            }
+            case REPLIES -> {
+                int relay = in.natural();
+                int length = in.count();
+                relays.deliver(relay, in.array(), in.skip(length), length);
+            }
+            case WHO_LEADS -> groups.onWhoLeads(peer, in.natural());
+            case LEADERSHIP -> router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
+            case SNAPSHOT_CHUNK -> groups.onSnapshotChunk(peer, in);
+            case SNAPSHOT_ACK -> groups.onSnapshotAck(peer, in);
+            case DIGEST -> groups.onDigest(peer, in.natural(), in.varint(), in.i64());
+            case HOUSEKEEPING -> housekeeper.receive(peer, in.blob());
+        }
+    }
+
+    private void tick(long now) {
+        nextTickAt = (now / TICK_MILLIS + 1) * TICK_MILLIS;
+        groups.tick();
+        if (stopping && groups.leadsAnyReplicatedGroup()) {
+            lastLedAt = now;
+        }
+        if (!serving && !stopping && now - startedAt >= START_ALONE_MILLIS) {
+            serving = true;
+        }
+        if (now >= nextHousekeepingAt) {
+            nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
+            housekeeper.tick();
+        }
+    }
+
+    private final class RelayHome implements Home {
+        @Override
+        public int node() {
+            return id;
+        }
+
+        @Override
+        public String clusterId() {
+            return map.clusterId();
+        }
+
+        @Override
+        public long nowMillis() {
+            return clock.now();
+        }
+
+        @Override
+        public long clusterTime() {
+            return clock.clusterTime();
+        }
+
+        @Override
+        public boolean isServing() {
+            return serving;
+        }
+
+        @Override
+        public List<String> addresses() {
+            return map.servingAddresses();
+        }
+
+        @Override
+        public void forward(byte[] sections) {
+            outside.nodeThread().execute(() -> {
+                hadInput = true;
+                router.forward(sections);
+            });
+        }
+
+        @Override
+        public void checkRoutes(int[] slowGroups) {
+            outside.nodeThread().execute(() -> router.check(slowGroups));
+        }
+
+        @Override
+        public void callNode(byte[] call, Role role, int origin, long tag) {
+            outside.nodeThread()
+                    .execute(() -> postbox.send(origin, tag, new NodeMethods(Node.this, groups).answer(call, role)));
+        }
+    }
+
+    private final class Housekeeping implements LocalNode {
+        @Override
+        public int id() {
+            return id;
+        }
+
+        @Override
+        public long nowMillis() {
+            return clock.now();
+        }
+
+        @Override
+        public void send(int peer, byte[] message) {
+            peers.begin(peer, Lane.CONTROL, Topic.HOUSEKEEPING).blob(message);
+        }
+
+        @Override
+        public long lastHeardMillis(int peer) {
+            return peers.lastHeard(peer);
+        }
+
+        @Override
+        public List<ReplicaReport> replicas() {
+            return reports();
+        }
+
+        @Override
+        public void call(
+                String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result) {
+            systemCalls.call(type, name, method, arguments, logged, result);
+        }
+
+        @Override
+        public void moveTo(int group, long planVersion, List<Integer> voters) {
+            withGroup(group, found -> found.moveTo(planVersion, voters));
+        }
+
+        @Override
+        public void handOver(int group, int node) {
+            withGroup(group, found -> found.handOver(node));
+        }
+
+        @Override
+        public void split(int group, int slot) {
+            withGroup(group, found -> found.split(slot));
+        }
+
+        @Override
+        public void useMap(ClusterMap newer) {
+            map = newer;
+            router.useMap(newer);
+            new Seat(id, newer).join(outside.store());
+        }
+
+        private void withGroup(int group, Consumer<Group> action) {
+            Group found = groups.find(group);
+            if (found != null) {
+                action.accept(found);
+            }
+        }
+    }
+}

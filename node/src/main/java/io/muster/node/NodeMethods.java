@@ -1,0 +1,46 @@
+package io.muster.node;
+
+import io.muster.node.group.Group;
+import io.muster.node.group.Groups;
+import io.muster.node.relay.Role;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+
+/** The methods of the type that a node answers by itself, even while no group can serve. */
+final class NodeMethods {
+    private final Node node;
+    private final Groups groups;
+
+    NodeMethods(Node node, Groups groups) {
+        this.node = node;
+        this.groups = groups;
+    }
+
+    byte[] answer(byte[] bytes, Role role) {
+        CallView call = new CallView().wrap(bytes, 0, bytes.length);
+        try {
+            return switch (call.method().toString()) {
+                case "status" -> Values.result(node.status().encode());
+                case "map" -> Values.result(node.map().encode());
+                case "force-recovery" ->
+                    role == Role.OPERATOR
+                            ? forceRecovery(new ByteReader(bytes, call.argumentsOffset(), call.argumentsLength()))
+                            : Status.DENIED.result("only an operator may force a recovery");
+                default -> Status.NO_SUCH_METHOD.result("a node has no method " + call.method());
+            };
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private byte[] forceRecovery(ByteReader arguments) {
+        if (!(Values.read(arguments) instanceof Long id) || id != id.intValue()) {
+            throw new MalformedException("force-recovery takes a group's number");
+        }
+        Group group = groups.find(id.intValue());
+        return Values.result(group != null && group.forceRecovery());
+    }
+}

@@ -1,0 +1,67 @@
+package io.muster.node;
+
+import io.muster.placement.HousekeepingSettings;
+import io.muster.replication.Timing;
+import io.muster.state.GroupStates;
+
+/**
+ * A node's timeouts and budgets.
+ *
+ * @param stateBytes objects and records past this make the node refuse growth
+ * @param keptLogBytes log kept in memory for backups that are behind; past it they get a snapshot
+ * @param queuedBytes calls that one relay, or one group's primary, may have under way
+ * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots, before they are renewed
+ * @param diskReserveBytes free disk below this makes the node refuse growth
+ * @param auditMillis how often replicas of a changing group compare digests, at most
+ * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
+ */
+public record NodeSettings(
+        Timing timing,
+        long stateBytes,
+        long keptLogBytes,
+        long queuedBytes,
+        long snapshotAfterBytes,
+        long diskReserveBytes,
+        long auditMillis,
+        long forgetAfterMillis,
+        HousekeepingSettings housekeeping) {
+
+    public static NodeSettings defaults(long memoryBytes) {
+        return new NodeSettings(
+                Timing.DEFAULT,
+                memoryBytes / 2,
+                Math.min(memoryBytes / 8, 512 << 20),
+                Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
+                512 << 20,
+                256 << 20,
+                60_000,
+                GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
+                HousekeepingSettings.defaults());
+    }
+
+    public NodeSettings withTiming(Timing value) {
+        return new NodeSettings(
+                value,
+                stateBytes,
+                keptLogBytes,
+                queuedBytes,
+                snapshotAfterBytes,
+                diskReserveBytes,
+                auditMillis,
+                forgetAfterMillis,
+                housekeeping);
+    }
+
+    public NodeSettings withHousekeeping(HousekeepingSettings value) {
+        return new NodeSettings(
+                timing,
+                stateBytes,
+                keptLogBytes,
+                queuedBytes,
+                snapshotAfterBytes,
+                diskReserveBytes,
+                auditMillis,
+                forgetAfterMillis,
+                value);
+    }
+}

@@ -1,0 +1,76 @@
+package io.muster.node;
+
+import io.muster.placement.ReplicaReport;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Membership;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a node says of itself.
+ *
+ * @param full whether it is short of memory or disk, and so refuses growth
+ * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
+ */
+public record NodeStatus(
+        int node,
+        long mapVersion,
+        List<ReplicaReport> replicas,
+        boolean full,
+        long logBytes,
+        long digestsCompared,
+        long digestMismatches) {
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter().varint(node).varint(mapVersion).varint(replicas.size());
+        replicas.forEach(report -> write(out, report));
+        return out.bool(full)
+                .varint(logBytes)
+                .varint(digestsCompared)
+                .varint(digestMismatches)
+                .toArray();
+    }
+
+    public static NodeStatus decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        int node = in.natural();
+        long mapVersion = in.varint();
+        List<ReplicaReport> replicas = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            replicas.add(readReport(in));
+        }
+        return new NodeStatus(node, mapVersion, replicas, in.bool(), in.varint(), in.varint(), in.varint());
+    }
+
+    private static void write(ByteWriter out, ReplicaReport report) {
+        out.varint(report.group()).signed(report.end()).varint(report.term()).signed(report.primary());
+        out.varint(report.membershipVersion());
+        Membership.writeNodes(out, report.voters());
+        Membership.writeNodes(out, report.learners());
+        Membership.writeNodes(out, report.lagging());
+        Membership.writeNodes(out.bool(report.recovering()), report.waitingFor());
+        out.bool(report.lost()).varint(report.appliedIndex()).varint(report.calls());
+        out.varint(report.objects()).varint(report.waiters()).varint(report.bytes());
+    }
+
+    private static ReplicaReport readReport(ByteReader in) {
+        return new ReplicaReport(
+                in.natural(),
+                (int) in.signed(),
+                in.varint(),
+                (int) in.signed(),
+                in.varint(),
+                Membership.readNodes(in),
+                Membership.readNodes(in),
+                Membership.readNodes(in),
+                in.bool(),
+                Membership.readNodes(in),
+                in.bool(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint());
+    }
+}

@@ -1,0 +1,38 @@
+package io.muster.node;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.Relay;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A node's relays, each reached through the thread that owns it. */
+final class Relays {
+    private final List<Hosted> all = new ArrayList<>();
+
+    private record Hosted(Relay relay, Executor thread) {}
+
+    int count() {
+        return all.size();
+    }
+
+    void add(Relay relay, Executor thread) {
+        invariant(all.size() < Envelopes.MAX_RELAYS, "a relay's number fits in an origin");
+        all.add(new Hosted(relay, thread));
+    }
+
+    void tellAll(Consumer<Relay> news) {
+        all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
+    }
+
+    /** Replies to a relay that only an earlier run of this node had are dropped. */
+    void deliver(int index, byte[] bytes, int offset, int length) {
+        if (index < all.size()) {
+            Hosted hosted = all.get(index);
+            hosted.thread().execute(() -> hosted.relay().onReplies(bytes, offset, length));
+        }
+    }
+}

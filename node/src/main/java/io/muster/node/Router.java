@@ -1,0 +1,216 @@
+package io.muster.node;
+
+import io.muster.node.link.Leadership;
+import io.muster.node.link.NodeClock;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.node.relay.Envelopes;
+import io.muster.placement.ClusterMap;
+import io.muster.protocol.ByteReader;
+import io.muster.replication.Replica;
+import io.muster.replication.Timing;
+import io.muster.state.Slots;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds each group's primary for this node's relays. It asks only about groups whose calls are slow, and a replica that
+ * has been asked reports the next change by itself, so idle routes cost nothing.
+ */
+final class Router {
+    /** How often a primary is asked whether it still leads, while calls wait on it. */
+    private static final long CONFIRM_EVERY_MILLIS = 250;
+
+    /** How long a question may go unanswered before all the replicas are asked, and how often they are. */
+    private static final long SEARCH_EVERY_MILLIS = 100;
+
+    private final int self;
+    private final NodeClock clock;
+    private final Peers peers;
+    private final Relays relays;
+    private final LocalCalls local;
+    private final long giveUpMillis;
+    private final Int2ObjectMap<Route> routes = new Int2ObjectOpenHashMap<>();
+    private ClusterMap map;
+    private int[] groupIds;
+
+    /** Hands calls to this node's own replica. */
+    interface LocalCalls {
+        void accept(int from, int group, Envelopes.Kind kind, byte[] bytes, int offset, int length);
+    }
+
+    private static final class Route {
+        final int group;
+        int primary;
+        long term;
+        List<Integer> voters = List.of();
+        long usedAt;
+        long askedAt;
+        long confirmedAt;
+        /** Since when the primary has owed an answer, or 0. */
+        long doubtedSince;
+        /** When another replica last said that the group has no primary. */
+        long leaderlessAt;
+
+        Route(int group, int primary) {
+            this.group = group;
+            this.primary = primary;
+        }
+    }
+
+    Router(int self, ClusterMap map, NodeClock clock, Peers peers, Relays relays, LocalCalls local, Timing timing) {
+        this.self = self;
+        this.map = map;
+        this.clock = clock;
+        this.peers = peers;
+        this.relays = relays;
+        this.local = local;
+        giveUpMillis = timing.electionMillis();
+        groupIds = map.groupIds();
+    }
+
+    int[] groupIds() {
+        return groupIds;
+    }
+
+    void useMap(ClusterMap newer) {
+        map = newer;
+        learnGroups(newer.groupIds());
+    }
+
+    /** Calls that have nowhere to go are dropped: their relay sends them again once a primary is found. */
+    void forward(byte[] sections) {
+        ByteReader in = new ByteReader(sections);
+        while (in.hasMore()) {
+            int start = in.position();
+            Route route = route(in.natural());
+            Envelopes.Kind kind = Envelopes.Kind.read(in);
+            int length = in.count();
+            int offset = in.skip(length);
+            route.usedAt = clock.now();
+            if (route.primary == self) {
+                local.accept(self, route.group, kind, sections, offset, length);
+            } else if (route.primary != Replica.NOBODY) {
+                peers.begin(route.primary, Peers.laneFor(length), Topic.CALLS)
+                        .raw(sections, start, in.position() - start);
+            } else {
+                check(route);
+            }
+        }
+    }
+
+    void check(int[] groups) {
+        for (int group : groups) {
+            check(route(group));
+        }
+    }
+
+    void onLeadership(int from, int group, Leadership news) {
+        Route route = route(group);
+        if (news.term() >= route.term && !news.voters().isEmpty()) {
+            route.voters = news.voters();
+        }
+        if (news.end() > group && news.end() < Slots.COUNT && Arrays.binarySearch(groupIds, news.end()) < 0) {
+            Route child = route(news.end()); // The group has split, and its child starts on the same nodes.
+            child.voters = news.voters();
+            child.primary = child.term == 0 ? news.primary() : child.primary;
+            learnGroups(new int[] {news.end()});
+        }
+        boolean firstHand = from == news.primary();
+        if (news.primary() == Replica.NOBODY && from != self && news.term() > 0) {
+            route.leaderlessAt = clock.now();
+        }
+        if (news.primary() != Replica.NOBODY
+                && (news.term() > route.term || (firstHand && news.term() == route.term))) {
+            follow(route, news);
+        } else if (from == route.primary && !firstHand && (news.term() >= route.term || news.term() == 0)) {
+            search(route);
+        }
+    }
+
+    void onLinkClosed(int node) {
+        for (Route route : routes.values()) {
+            if (route.primary == node) {
+                search(route);
+            }
+        }
+    }
+
+    private void follow(Route route, Leadership news) {
+        // A first guess that proves right has lost nothing, unless the primary was still being elected.
+        boolean changed = route.primary != news.primary() || (route.term != news.term() && route.term != 0);
+        route.primary = news.primary();
+        route.term = news.term();
+        route.confirmedAt = clock.now();
+        route.doubtedSince = 0;
+        if (changed && route.usedAt != 0) {
+            relays.tellAll(relay -> relay.resend(route.group));
+        }
+    }
+
+    private void search(Route route) {
+        route.primary = Replica.NOBODY;
+        if (clock.now() - route.usedAt < CONFIRM_EVERY_MILLIS && route.doubtedSince == 0) {
+            route.askedAt = 0;
+            check(route);
+        }
+    }
+
+    private void check(Route route) {
+        long now = clock.now();
+        if (now - route.usedAt >= CONFIRM_EVERY_MILLIS) {
+            route.doubtedSince = 0; // Nobody has been asking meanwhile.
+        }
+        route.usedAt = now;
+        boolean known = route.primary != Replica.NOBODY;
+        if (now - route.askedAt < SEARCH_EVERY_MILLIS || (known && now - route.confirmedAt < CONFIRM_EVERY_MILLIS)) {
+            return;
+        }
+        route.askedAt = now;
+        if (known && route.doubtedSince == 0) {
+            ask(route.primary, route);
+        } else {
+            Stream.of(route.voters.stream(), map.nodesOf(route.group).stream(), Stream.of(route.primary))
+                    .flatMap(nodes -> nodes)
+                    .filter(node -> node != Replica.NOBODY)
+                    .distinct()
+                    .forEach(node -> ask(node, route));
+        }
+        if (route.doubtedSince == 0) {
+            route.doubtedSince = now;
+        } else if (now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis) {
+            // Nobody says that the group is down, so it is probably this node that is cut off from it.
+            relays.tellAll(relay -> relay.moveOnFrom(route.group, giveUpMillis));
+        }
+    }
+
+    private void ask(int node, Route route) {
+        peers.ask(node, Lane.CONTROL, Topic.WHO_LEADS).varint(route.group);
+    }
+
+    private void learnGroups(int[] ids) {
+        if (Arrays.stream(ids).allMatch(id -> Arrays.binarySearch(groupIds, id) >= 0)) {
+            return;
+        }
+        int[] merged = IntStream.concat(Arrays.stream(groupIds), Arrays.stream(ids))
+                .distinct()
+                .sorted()
+                .toArray();
+        groupIds = merged;
+        relays.tellAll(relay -> relay.useGroups(merged));
+    }
+
+    private Route route(int group) {
+        Route route = routes.get(group);
+        if (route == null) {
+            List<Integer> planned = map.nodesOf(group);
+            route = new Route(group, planned.isEmpty() ? Replica.NOBODY : planned.getFirst());
+            routes.put(group, route);
+        }
+        return route;
+    }
+}

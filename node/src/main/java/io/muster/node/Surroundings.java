@@ -1,0 +1,24 @@
+package io.muster.node;
+
+import io.muster.placement.Member;
+import io.muster.state.GroupState;
+import io.muster.storage.Store;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a node. The simulator hands in its own.
+ *
+ * @param self where the node listens now, and its zone and machine
+ * @param nodeThread runs a task on the thread that owns the node, followed by a turn
+ * @param random must be seeded afresh in each run: nonces and client ids come from it
+ */
+public record Surroundings(
+        Member self,
+        Store store,
+        Network network,
+        Executor nodeThread,
+        LongSupplier nanoClock,
+        RandomGenerator random,
+        GroupState.Factory states) {}

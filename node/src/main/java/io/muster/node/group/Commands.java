@@ -1,0 +1,38 @@
+package io.muster.node.group;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Entry;
+import java.util.Arrays;
+
+/** The entries that a primary proposes. Each starts with its kind. */
+final class Commands {
+    /** Varint elapsed group time, varint cluster time, whether a replica is full, then envelopes. */
+    static final int CALLS = Entry.FIRST_COMMAND;
+
+    /** Varint slot: the first of the new group. */
+    static final int SPLIT = CALLS + 1;
+
+    /** Every replica takes its digest here. */
+    static final int AUDIT = CALLS + 2;
+
+    private Commands() {}
+
+    static byte[] calls(long elapsedMillis, long clusterTime, boolean full, ByteWriter envelopes) {
+        ByteWriter header = new ByteWriter(32)
+                .u8(CALLS)
+                .varint(elapsedMillis)
+                .varint(clusterTime)
+                .bool(full);
+        byte[] command = Arrays.copyOf(header.array(), header.size() + envelopes.size());
+        System.arraycopy(envelopes.array(), 0, command, header.size(), envelopes.size());
+        return command;
+    }
+
+    static byte[] split(int slot) {
+        return new ByteWriter().u8(SPLIT).varint(slot).toArray();
+    }
+
+    static byte[] audit() {
+        return new byte[] {AUDIT};
+    }
+}

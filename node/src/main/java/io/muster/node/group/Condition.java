@@ -1,0 +1,66 @@
+package io.muster.node.group;
+
+import io.muster.node.NodeSettings;
+import io.muster.storage.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether this node is fit to lead, and whether it has room to grow. */
+public final class Condition {
+    private static final Logger LOG = LoggerFactory.getLogger(Condition.class);
+
+    private final Store store;
+    private final NodeSettings settings;
+    private long awaitedTicket;
+    private long lastSynced;
+    private long waitingSince;
+    private boolean stalled;
+    private boolean stopping;
+    private boolean diskLow;
+    private boolean full;
+    private long stateBytes;
+
+    public Condition(Store store, NodeSettings settings) {
+        this.store = store;
+        this.settings = settings;
+    }
+
+    public void stop() {
+        stopping = true;
+    }
+
+    public boolean isFull() {
+        return full;
+    }
+
+    boolean isDiskLow() {
+        return diskLow;
+    }
+
+    long stateBytes() {
+        return stateBytes;
+    }
+
+    /** A primary whose disk hangs would stall every group that it leads, with no election (R3). */
+    boolean isFitToLead() {
+        return !stalled && !stopping;
+    }
+
+    void update(long now, long totalStateBytes, long largestSnapshotBytes) {
+        if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
+            awaitedTicket = store.written();
+            lastSynced = store.synced();
+            waitingSince = now;
+        }
+        stalled = now - waitingSince > settings.timing().electionMillis();
+        stateBytes = totalStateBytes;
+        diskLow = store.freeBytes() < settings.diskReserveBytes() + largestSnapshotBytes;
+        boolean nowFull = diskLow || stateBytes > settings.stateBytes();
+        if (nowFull != full) {
+            LOG.warn(
+                    nowFull ? "Short of {}: refusing calls that add data" : "No longer short of room",
+                    diskLow ? "disk" : "memory");
+        }
+        full = nowFull;
+    }
+}

@@ -1,0 +1,301 @@
+package io.muster.node.group;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.node.link.Leadership;
+import io.muster.node.relay.Envelopes;
+import io.muster.placement.ReplicaReport;
+import io.muster.protocol.ByteReader;
+import io.muster.replication.Entry;
+import io.muster.replication.Leader;
+import io.muster.replication.Log;
+import io.muster.replication.Membership;
+import io.muster.replication.Replica;
+import io.muster.state.GroupState;
+import io.muster.state.Replies;
+import io.muster.storage.Store;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one group: its Raft, its state, and the applying of one to the other. */
+public final class Group {
+    /** A backup that is catching up applies no more than this in a turn, so that other groups are not held up. */
+    private static final long APPLIED_BYTES_PER_TURN = 1 << 20;
+
+    final int id;
+    final Replica replica;
+    final GroupHost host;
+    final Audit audit;
+
+    /** Groups split off this one whose state is on disk only as this one's snapshot and log. */
+    final List<Group> dependants = new ArrayList<>();
+
+    long callsServed;
+    boolean active;
+    boolean retired;
+
+    private final Services services;
+    private final Groups groups;
+    private final Envelopes envelopes = new Envelopes();
+    /** Nodes to tell of the next change of primary or range. */
+    private final IntSet interested = new IntOpenHashSet();
+
+    private @Nullable GroupState state;
+    private @Nullable Primary primary;
+    private long appliedIndex;
+    private long savedIndex;
+    private long announcedTerm;
+    private int announcedPrimary = Replica.NOBODY;
+
+    Group(
+            Services services,
+            Groups groups,
+            int id,
+            GroupRecord record,
+            Log log,
+            @Nullable GroupState state,
+            boolean durable) {
+        this.services = services;
+        this.groups = groups;
+        this.id = id;
+        this.state = state;
+        appliedIndex = savedIndex = log.base().index();
+        host = new GroupHost(services, groups, id, record);
+        replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
+        audit = new Audit(services, groups, this);
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
+    }
+
+    public boolean hasState() {
+        return state != null;
+    }
+
+    public GroupState state() {
+        return Objects.requireNonNull(state);
+    }
+
+    public void moveTo(long planVersion, List<Integer> voters) {
+        asPrimary(leading -> leading.leader.moveTo(planVersion, voters));
+    }
+
+    public void handOver(int node) {
+        asPrimary(leading -> leading.leader.handOver(node));
+    }
+
+    public void split(int slot) {
+        asPrimary(leading -> leading.split(slot));
+    }
+
+    public boolean forceRecovery() {
+        groups.activate(this);
+        return replica.forceRecovery();
+    }
+
+    public ReplicaReport report() {
+        Membership members = replica.log().membership();
+        Leader leader = replica.leader();
+        return new ReplicaReport(
+                id,
+                end(),
+                replica.term(),
+                replica.leaderId(),
+                members.version(),
+                members.voters(),
+                members.learners(),
+                leader == null ? List.of() : leader.lagging(),
+                replica.isRecovering(),
+                replica.waitingFor(),
+                replica.hardState().lost(),
+                appliedIndex,
+                callsServed,
+                state == null ? 0 : state.objectCount(),
+                state == null ? 0 : state.waiterCount(),
+                stateBytes());
+    }
+
+    long stateBytes() {
+        return state == null ? 0 : state.bytes();
+    }
+
+    /** The index of the state that is on disk. */
+    long savedIndex() {
+        return savedIndex;
+    }
+
+    /** While this holds, the group's snapshot and log must stay on disk as they are. */
+    boolean isPinned() {
+        dependants.removeIf(
+                child -> child.host.base() != GroupRecord.Base.SPLIT || (child.retired && !child.isPinned()));
+        return !dependants.isEmpty();
+    }
+
+    void onCalls(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        noticeLeadership();
+        if (primary == null) {
+            tellLeadership(from);
+        } else {
+            interested.add(from);
+            primary.accept(kind, bytes, offset, length);
+        }
+    }
+
+    void tellLeadership(int node) {
+        interested.add(node);
+        sendLeadership(node);
+    }
+
+    void tick() {
+        replica.tick();
+        noticeLeadership();
+        if (primary != null) {
+            primary.tick(state());
+        }
+    }
+
+    /** Does what this turn's input allows. Returns whether committed entries are left to apply. */
+    boolean step() {
+        replica.advance();
+        noticeLeadership();
+        applyCommitted(APPLIED_BYTES_PER_TURN);
+        if (primary != null) {
+            primary.serveReads(state());
+            primary.propose();
+        }
+        replica.flush();
+        replica.log().trimThrough(Math.min(appliedIndex, replica.trimIndex()));
+        return appliedIndex < replica.commit();
+    }
+
+    /** Whether the next turn may find something to do even if no message comes. */
+    boolean isWaiting() {
+        return replica.awaitsDisk() || (primary != null && primary.hasWork());
+    }
+
+    void applyCommitted(long maxBytes) {
+        for (long bytes = 0; appliedIndex < replica.commit() && bytes < maxBytes; ) {
+            Entry entry = replica.log().entryAt(++appliedIndex);
+            bytes += entry.bytes().length;
+            switch (entry.kind()) {
+                case Commands.CALLS -> applyCalls(entry.body());
+                case Commands.SPLIT -> applySplit(entry.body().natural());
+                case Commands.AUDIT -> groups.snapshots.audit(this);
+                default ->
+                    invariant(
+                            entry.kind() < Entry.FIRST_COMMAND,
+                            "the entry's kind is known",
+                            entry.kind(),
+                            appliedIndex);
+            }
+        }
+    }
+
+    /** Makes a finished snapshot of this replica's own state its base on disk. */
+    void adopt(Store.SnapshotWriter snapshot, long index) {
+        adopt(snapshot, index, true);
+    }
+
+    /** Replaces the state by a peer's, whose snapshot is durable here. */
+    void install(Store.SnapshotWriter snapshot, SnapshotHeader header, GroupState restored) {
+        adopt(snapshot, header.position().index(), replica.holds(header.position()));
+        replica.install(header.position(), header.membership());
+        state = restored;
+        appliedIndex = header.position().index();
+        groups.activate(this);
+    }
+
+    boolean canSplitAt(int slot, Membership membership) {
+        return slot > id && slot < end() && membership.learners().isEmpty();
+    }
+
+    /** Tells those who send calls here to look elsewhere. */
+    void retire() {
+        retired = true;
+        interested.forEach(node -> groups.sendLeadership(node, id, Leadership.UNKNOWN));
+    }
+
+    private void adopt(Store.SnapshotWriter snapshot, long index, boolean keepLater) {
+        invariant(!isPinned(), "no child depends on the snapshot that is replaced");
+        services.store().adopt(id, snapshot, index, keepLater);
+        savedIndex = index;
+        if (host.base() != GroupRecord.Base.SNAPSHOT) {
+            host.saveBase(GroupRecord.Base.SNAPSHOT, replica.hardState());
+        }
+    }
+
+    private void applyCalls(ByteReader in) {
+        GroupState current = state();
+        Replies replies = primary == null ? Replies.NONE : services.replies();
+        current.advance(in.varint(), in.varint(), replies);
+        boolean full = in.bool();
+        int count = 0;
+        for (envelopes.wrap(in.array(), in.position(), in.remaining()); envelopes.next(); count++) {
+            current.apply(envelopes.call(), envelopes.origin(), envelopes.tag(), full, replies);
+        }
+        callsServed += primary == null ? 0 : count;
+    }
+
+    private void applySplit(int slot) {
+        Membership membership = replica.log().membershipAt(appliedIndex);
+        if (!canSplitAt(slot, membership)) {
+            return;
+        }
+        groups.snapshots.cancel(this);
+        replica.saveCommit(); // Before anything of the child's, so that a restart replays this far and finds its state.
+        GroupState upper = state().splitOff(slot);
+        if (membership.isVoter(services.self())) {
+            groups.addChild(this, upper, Membership.founding(membership.voters(), membership.planVersion()));
+        }
+        if (primary != null) {
+            primary.leader.announceCommit();
+            interested.forEach(this::sendLeadership);
+        }
+    }
+
+    private void noticeLeadership() {
+        Leader leader = replica.leader();
+        if (leader != (primary == null ? null : primary.leader)) {
+            primary = leader == null ? null : new Primary(services, this, leader);
+        }
+        int leaderId = replica.leaderId();
+        if (leaderId == announcedPrimary && (leaderId == Replica.NOBODY || replica.term() == announcedTerm)) {
+            return;
+        }
+        announcedPrimary = leaderId;
+        announcedTerm = replica.term();
+        groups.onNewPrimary(this);
+        interested.add(services.self());
+        interested.forEach(this::sendLeadership);
+        if (leaderId != Replica.NOBODY && primary == null) {
+            interested.clear();
+        }
+    }
+
+    private void sendLeadership(int node) {
+        List<Integer> voters = replica.log().membership().voters();
+        groups.sendLeadership(node, id, new Leadership(replica.term(), replica.leaderId(), end(), voters));
+    }
+
+    private void asPrimary(Consumer<Primary> action) {
+        noticeLeadership();
+        if (primary != null) {
+            action.accept(primary);
+            groups.activate(this);
+        }
+    }
+
+    private int end() {
+        return state == null ? -1 : state.end();
+    }
+}

@@ -1,0 +1,119 @@
+package io.muster.node.group;
+
+import io.muster.node.Lane;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Entry;
+import io.muster.replication.HardState;
+import io.muster.replication.Membership;
+import io.muster.replication.Message;
+import io.muster.replication.MessageCodec;
+import io.muster.replication.ReplicaHost;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Carries out one replica's effects on the node's store and links. */
+final class GroupHost implements ReplicaHost {
+    private final Services services;
+    private final Groups groups;
+    private final int id;
+    private GroupRecord record;
+
+    GroupHost(Services services, Groups groups, int id, GroupRecord record) {
+        this.services = services;
+        this.groups = groups;
+        this.id = id;
+        this.record = record;
+    }
+
+    static void send(Peers peers, int node, int group, Message message) {
+        Lane lane = message.isUrgent() ? Lane.CONTROL : Lane.DATA;
+        boolean answered = message instanceof Message.Append
+                || message instanceof Message.VoteRequest
+                || message instanceof Message.Inquiry;
+        ByteWriter out =
+                answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);
+        MessageCodec.write(out.varint(group), message);
+    }
+
+    GroupRecord.Base base() {
+        return record.base();
+    }
+
+    void saveBase(GroupRecord.Base base, HardState state) {
+        record = GroupRecord.of(base, state);
+        save(state);
+    }
+
+    @Override
+    public long now() {
+        return services.clock().now();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return services.random();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        send(services.peers(), node, id, message);
+    }
+
+    @Override
+    public void append(long index, Entry entry) {
+        services.store().append(id, index, entry.term(), entry.bytes());
+    }
+
+    @Override
+    public void save(HardState state) {
+        record = record.with(state);
+        services.store().saveRecord(id, record.encode());
+    }
+
+    @Override
+    public long written() {
+        return services.store().written();
+    }
+
+    @Override
+    public long synced() {
+        return services.store().synced();
+    }
+
+    @Override
+    public long lineage() {
+        return services.store().lineage();
+    }
+
+    @Override
+    public boolean isFitToLead() {
+        return services.condition().isFitToLead();
+    }
+
+    @Override
+    public boolean isFull() {
+        return services.condition().isFull();
+    }
+
+    @Override
+    public List<Integer> plannedNodes() {
+        return services.plannedNodes().apply(id);
+    }
+
+    @Override
+    public void sendSnapshot(int node) {
+        groups.snapshots.requestTransfer(id, node);
+    }
+
+    @Override
+    public void removed(Membership proof) {
+        groups.remove(id, proof);
+    }
+
+    @Override
+    public void superseded(long term) {
+        groups.discard(id, term, "the others were forced to recover without it");
+    }
+}

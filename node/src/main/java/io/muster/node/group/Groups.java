@@ -1,0 +1,317 @@
+package io.muster.node.group;
+
+import io.muster.node.Lane;
+import io.muster.node.link.Leadership;
+import io.muster.node.link.Topic;
+import io.muster.node.relay.Envelopes;
+import io.muster.protocol.ByteReader;
+import io.muster.replication.HardState;
+import io.muster.replication.Log;
+import io.muster.replication.Membership;
+import io.muster.replication.Message;
+import io.muster.replication.Position;
+import io.muster.state.GroupState;
+import io.muster.storage.Store;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas on this node: creates and removes them, hands them their input and steps those that have work. */
+public final class Groups {
+    private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
+
+    final Snapshots snapshots;
+    long digestsCompared;
+    long digestMismatches;
+
+    private final Services services;
+    private final NavigableMap<Integer, Group> inOrder = new TreeMap<>();
+    private final Int2ObjectMap<Group> byId = new Int2ObjectOpenHashMap<>();
+    private final Map<Integer, GroupRecord> removed = new HashMap<>();
+    /** Empty replicas made in this run for groups that the node had never heard of: perhaps a split's children. */
+    private final Set<Integer> unborn = new HashSet<>();
+
+    private final List<Group> active = new ArrayList<>();
+    private @Nullable GroupLoader loader;
+
+    public Groups(Services services) {
+        this.services = services;
+        snapshots = new Snapshots(services, this);
+    }
+
+    /** Restores the snapshots and replays the log. */
+    public void load(Store.Contents contents) {
+        loader = new GroupLoader(services, this, contents);
+        loader.loadAll();
+        loader = null;
+    }
+
+    public Collection<Group> all() {
+        return inOrder.values();
+    }
+
+    public @Nullable Group find(int id) {
+        return byId.get(id);
+    }
+
+    public long digestsCompared() {
+        return digestsCompared;
+    }
+
+    public long digestMismatches() {
+        return digestMismatches;
+    }
+
+    /** Whether a group that could have another primary still has this one. */
+    public boolean leadsAnyReplicatedGroup() {
+        return all().stream()
+                .anyMatch(group -> group.replica.leader() != null
+                        && group.replica.log().membership().voters().size() > 1);
+    }
+
+    public void onCalls(int from, int id, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        Group group = find(id);
+        if (group == null) {
+            onWhoLeads(from, id);
+        } else {
+            group.onCalls(from, kind, bytes, offset, length);
+            activate(group);
+        }
+    }
+
+    public void onWhoLeads(int from, int id) {
+        Group group = find(id);
+        if (group == null) {
+            sendLeadership(from, id, Leadership.UNKNOWN);
+        } else {
+            group.tellLeadership(from);
+        }
+    }
+
+    public void onMessage(int from, int id, Message message) {
+        Group group = find(id);
+        if (group == null) {
+            group = greetStranger(from, id, message);
+        }
+        if (group != null) {
+            group.replica.receive(from, message);
+            activate(group);
+        }
+    }
+
+    public void onSnapshotChunk(int from, ByteReader in) {
+        snapshots.onChunk(from, in);
+    }
+
+    public void onSnapshotAck(int from, ByteReader in) {
+        snapshots.onAck(from, in);
+    }
+
+    public void onDigest(int from, int id, long index, long digest) {
+        Group group = find(id);
+        if (group != null) {
+            group.audit.onDigest(from, index, digest);
+        }
+    }
+
+    public void onLinkClosed(int node) {
+        for (Group group : all()) {
+            group.replica.onLinkClosed(node);
+            activate(group);
+        }
+    }
+
+    public void tick() {
+        long stateBytes = 0;
+        long largestSnapshot = 0;
+        long logBytes = 0;
+        for (Group group : all()) {
+            group.tick();
+            activate(group);
+            stateBytes += group.stateBytes();
+            largestSnapshot = Math.max(largestSnapshot, services.store().snapshotBytes(group.id));
+            logBytes += keptLogBytes(group);
+        }
+        services.condition().update(services.clock().now(), stateBytes, largestSnapshot);
+        trimLogs(logBytes - services.settings().keptLogBytes());
+        snapshots.tick();
+    }
+
+    /** Steps the groups that have work, and returns whether some is left. */
+    public boolean step() {
+        boolean more = false;
+        int kept = 0;
+        for (int i = 0; i < active.size(); i++) { // A split adds to the list.
+            Group group = active.get(i);
+            boolean behind = !group.retired && group.step();
+            more |= behind;
+            group.active = behind || (!group.retired && group.isWaiting());
+            if (group.active) {
+                active.set(kept++, group);
+            }
+        }
+        active.subList(kept, active.size()).clear();
+        return more;
+    }
+
+    /** Works on snapshots and audits, and returns whether there is more to do at once. */
+    public boolean stepBackground(boolean idle) {
+        return snapshots.step(idle);
+    }
+
+    void activate(Group group) {
+        if (!group.active) {
+            group.active = true;
+            active.add(group);
+        }
+    }
+
+    boolean isLoading() {
+        return loader != null;
+    }
+
+    Group add(int id, GroupRecord record, Log log, @Nullable GroupState state, boolean durable) {
+        Group group = new Group(services, this, id, record, log, state, durable);
+        inOrder.put(id, group);
+        byId.put(id, group);
+        activate(group);
+        return group;
+    }
+
+    Group addEmpty(int id, long term) {
+        GroupRecord record = GroupRecord.empty(term);
+        services.store().saveRecord(id, record.encode());
+        return add(id, record, new Log(Position.NOTHING, Membership.UNKNOWN), null, true);
+    }
+
+    void addRemoved(int id, GroupRecord marker) {
+        removed.put(id, marker);
+    }
+
+    /** A child that has spoken before the split was applied here keeps its term, and any data that it has (M4). */
+    void addChild(Group parent, GroupState state, Membership membership) {
+        int id = state.start();
+        if (loader != null && loader.offer(parent, state, membership)) {
+            return;
+        }
+        Group early = find(id);
+        if (removed.containsKey(id) || (early != null && (early.hasState() || !unborn.contains(id)))) {
+            return;
+        }
+        if (early != null) {
+            retire(early);
+        }
+        HardState hardState =
+                parent.replica.childState(parent.appliedIndex(), early == null ? 0 : early.replica.term());
+        GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState);
+        services.store().saveRecord(id, record.encode());
+        Group child = add(id, record, new Log(Position.BIRTH, membership), state, false);
+        parent.dependants.add(child);
+        if (parent.replica.leader() != null) {
+            child.replica.standNow();
+        } else {
+            child.replica.awaitCandidate();
+        }
+        LOG.info("Group {} split off group {}", id, parent.id);
+    }
+
+    /** Deletes a replica on its own group's word, never because a map lacks it (M6). */
+    void remove(int id, Membership proof) {
+        Group group = byId.get(id);
+        if (group.isPinned()) {
+            return; // It will be told again.
+        }
+        GroupRecord marker = new GroupRecord(GroupRecord.Base.REMOVED, HardState.empty(group.replica.term()), 0, proof);
+        retire(group);
+        services.store().saveRecord(id, marker.encode());
+        services.store().erase(id);
+        removed.put(id, marker);
+        LOG.info("Group {} has moved away", id);
+    }
+
+    /** Replaces a replica by an empty one, which its peers refill. */
+    void discard(int id, long term, String reason) {
+        Group group = byId.get(id);
+        if (!group.isPinned()) {
+            LOG.error("Group {}: discarding this replica, because {}", id, reason);
+            retire(group);
+            addEmpty(id, term);
+            services.store().erase(id);
+        }
+    }
+
+    void sendLeadership(int node, int id, Leadership leadership) {
+        leadership.write(
+                services.peers().begin(node, Lane.CONTROL, Topic.LEADERSHIP).varint(id));
+    }
+
+    void onNewPrimary(Group group) {
+        if (group.replica.leader() != null) {
+            LOG.info("Group {}: primary in term {}", group.id, group.replica.term());
+        }
+    }
+
+    /** Makes an empty replica if the sender counts this node as a member, later than any removal. */
+    private @Nullable Group greetStranger(int from, int id, Message message) {
+        long memberAtVersion = switch (message) {
+            case Message.Append append -> append.membershipVersion();
+            case Message.Inquiry inquiry when inquiry.asVoter() -> inquiry.membershipVersion();
+            default -> 0;
+        };
+        GroupRecord marker = removed.get(id);
+        if (memberAtVersion > (marker == null ? 0 : marker.membership().version())) {
+            if (removed.remove(id) == null) {
+                unborn.add(id);
+            }
+            return addEmpty(id, marker == null ? 0 : marker.hardState().term());
+        }
+        if (marker != null && message instanceof Message.Inquiry inquiry) {
+            Membership proof = marker.membership();
+            GroupHost.send(
+                    services.peers(),
+                    from,
+                    id,
+                    new Message.Testimony(0, inquiry.life(), Position.NOTHING, true, proof, proof));
+        }
+        return null;
+    }
+
+    private void retire(Group group) {
+        snapshots.cancel(group);
+        snapshots.cancelDownload(group);
+        group.retire();
+        inOrder.remove(group.id);
+        byId.remove(group.id);
+        unborn.remove(group.id);
+    }
+
+    /** Backups that are far behind must not exhaust the heap (O3): the longest logs go, and they get snapshots. */
+    private void trimLogs(long excessBytes) {
+        while (excessBytes > 0) {
+            Group longest = Collections.max(all(), Comparator.comparingLong(Groups::keptLogBytes));
+            Log log = longest.replica.log();
+            long before = keptLogBytes(longest);
+            log.trimThrough(log.base().index()
+                    + Math.ceilDiv(longest.appliedIndex() - log.base().index(), 4));
+            excessBytes -= before - keptLogBytes(longest);
+        }
+    }
+
+    private static long keptLogBytes(Group group) {
+        Log log = group.replica.log();
+        return log.bytesAfter(log.base().index()) - log.bytesAfter(group.appliedIndex());
+    }
+}

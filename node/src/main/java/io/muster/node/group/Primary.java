@@ -1,0 +1,145 @@
+package io.muster.node.group;
+
+import io.muster.node.link.NodeClock;
+import io.muster.node.relay.Envelopes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.replication.Leader;
+import io.muster.replication.Replica;
+import io.muster.state.GroupState;
+import io.muster.state.Replies;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A group's front door for one term: gathers calls into log entries, and holds reads until they are confirmed. */
+final class Primary {
+    private static final byte[] BUSY = Status.LATER.result("the group has too many calls under way");
+    private static final int ENTRY_BYTES = 256 << 10;
+
+    /** While this many entries await their commit, calls gather: so batches grow with load, without a timer. */
+    private static final int ENTRIES_IN_FLIGHT = 2;
+
+    /** Audits read the whole state, so they come more rarely on a node that holds much. */
+    private static final long AUDITED_BYTES_PER_MILLI = 5_000;
+
+    final Leader leader;
+
+    private final Services services;
+    private final Group group;
+    private final Envelopes envelopes = new Envelopes();
+    private final ByteWriter gathered = new ByteWriter();
+    private final Deque<Reads> reads = new ArrayDeque<>();
+    private long readBytes;
+    private long lastProposalAt;
+    private long nextAuditAt;
+    private long auditedIndex;
+
+    private record Reads(long round, long index, byte[] bytes, int offset, int length) {}
+
+    Primary(Services services, Group group, Leader leader) {
+        this.services = services;
+        this.group = group;
+        this.leader = leader;
+        lastProposalAt = services.clock().now();
+        nextAuditAt = lastProposalAt
+                + services.random().nextLong(services.settings().auditMillis())
+                + services.settings().auditMillis() / 2;
+    }
+
+    boolean hasWork() {
+        return !gathered.isEmpty() || !reads.isEmpty();
+    }
+
+    /** The bytes are kept, and must not change. */
+    void accept(Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        boolean busy = isOverloaded();
+        if (kind == Envelopes.Kind.READS && !busy) {
+            reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
+            readBytes += length;
+        } else if (kind == Envelopes.Kind.WRITES && !busy) {
+            gathered.raw(bytes, offset, length);
+        } else {
+            sift(kind, busy, envelopes.wrap(bytes, offset, length));
+        }
+        if (gathered.size() >= ENTRY_BYTES && leader.acceptsProposals()) {
+            proposeGathered();
+        }
+    }
+
+    void propose() {
+        Replica replica = group.replica;
+        if (!gathered.isEmpty()
+                && leader.acceptsProposals()
+                && replica.log().lastIndex() - replica.commit() < ENTRIES_IN_FLIGHT) {
+            proposeGathered();
+        }
+    }
+
+    /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary (R1). */
+    void serveReads(GroupState state) {
+        long confirmed = reads.isEmpty() ? 0 : leader.confirmedRound();
+        while (!reads.isEmpty()
+                && reads.getFirst().round() <= confirmed
+                && reads.getFirst().index() <= group.appliedIndex()) {
+            Reads run = reads.removeFirst();
+            readBytes -= run.length();
+            for (envelopes.wrap(run.bytes(), run.offset(), run.length()); envelopes.next(); group.callsServed++) {
+                state.read(envelopes.call(), envelopes.origin(), envelopes.tag(), services.replies());
+            }
+        }
+    }
+
+    void tick(GroupState state) {
+        if (!leader.acceptsProposals()) {
+            return;
+        }
+        long now = services.clock().now();
+        long lastIndex = group.replica.log().lastIndex();
+        if (group.appliedIndex() == lastIndex && state.millisUntilDue() <= now - lastProposalAt) {
+            proposeGathered();
+        } else if (now >= nextAuditAt && lastIndex > auditedIndex) {
+            leader.propose(Commands.audit());
+            auditedIndex = lastIndex + 1;
+            nextAuditAt = now
+                    + Math.max(
+                            services.settings().auditMillis(),
+                            services.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
+        }
+    }
+
+    void split(int slot) {
+        if (leader.isSettled() && group.canSplitAt(slot, group.replica.log().membership())) {
+            leader.propose(Commands.split(slot));
+        }
+    }
+
+    /** Answers the retries that have a record, and gathers or puts off the other calls. */
+    private void sift(Envelopes.Kind kind, boolean busy, Envelopes run) {
+        Replies replies = services.replies();
+        while (run.next()) {
+            if (kind == Envelopes.Kind.RETRIES
+                    && group.state().answerRetry(run.call(), run.origin(), run.tag(), replies)) {
+                continue;
+            }
+            if (busy) {
+                replies.send(run.origin(), run.tag(), BUSY);
+            } else {
+                run.copyTo(gathered);
+            }
+        }
+    }
+
+    private boolean isOverloaded() {
+        long limit = services.settings().queuedBytes();
+        return gathered.size() + readBytes + group.replica.log().bytesAfter(group.appliedIndex()) > limit
+                || services.store().unsyncedBytes() > 4 * limit;
+    }
+
+    private void proposeGathered() {
+        NodeClock clock = services.clock();
+        boolean full = services.condition().isFull() || leader.isAnyBackupFull();
+        leader.propose(Commands.calls(clock.now() - lastProposalAt, clock.clusterTime(), full, gathered));
+        lastProposalAt = clock.now();
+        gathered.clear();
+    }
+}

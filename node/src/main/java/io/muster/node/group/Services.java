@@ -1,0 +1,24 @@
+package io.muster.node.group;
+
+import io.muster.node.NodeSettings;
+import io.muster.node.link.NodeClock;
+import io.muster.node.link.Peers;
+import io.muster.state.GroupState;
+import io.muster.state.Replies;
+import io.muster.storage.Store;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+
+/** What all of a node's replicas share. Used on the node's thread. */
+public record Services(
+        int self,
+        NodeSettings settings,
+        NodeClock clock,
+        RandomGenerator random,
+        Store store,
+        GroupState.Factory states,
+        Peers peers,
+        Replies replies,
+        Condition condition,
+        IntFunction<List<Integer>> plannedNodes) {}

@@ -1,0 +1,31 @@
+package io.muster.node.group;
+
+import io.muster.state.GroupState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Rebuilds a state from a snapshot's chunks, whether they come from the disk or a peer. */
+final class SnapshotReader {
+    private final GroupState.Restorer restorer;
+    private @Nullable SnapshotHeader header;
+
+    SnapshotReader(GroupState.Factory states) {
+        restorer = states.restorer();
+    }
+
+    void add(byte[] chunk) {
+        if (header == null) {
+            header = SnapshotHeader.decode(chunk);
+        } else {
+            restorer.add(chunk);
+        }
+    }
+
+    SnapshotHeader header() {
+        return Objects.requireNonNull(header);
+    }
+
+    GroupState finish() {
+        return restorer.finish();
+    }
+}

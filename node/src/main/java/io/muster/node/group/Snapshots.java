@@ -1,0 +1,182 @@
+package io.muster.node.group;
+
+import io.muster.protocol.ByteReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a node's saves, uploads, downloads and audits between calls, in a bounded share of its thread. */
+final class Snapshots {
+    private static final int MAX_UPLOADS = 2;
+    private static final long PLAN_EVERY_MILLIS = 50;
+
+    /** While calls keep coming, background work rests this many times as long as it ran. */
+    private static final long REST_FACTOR = 4;
+
+    /** A peer that is about to apply a split has no need of its child's snapshot, so a request has to be repeated. */
+    private static final long REPEAT_WITHIN_MILLIS = 1000;
+
+    private final Services services;
+    private final Groups groups;
+    private final SavePolicy policy;
+    /** A group has one image open at most. */
+    private final List<ImageJob> jobs = new ArrayList<>();
+
+    private final List<Download> downloads = new ArrayList<>();
+    private final Map<Request, Long> requestedAt = new HashMap<>();
+    private long nextPlanAt;
+    private long restUntilNanos;
+    private int nextJob;
+
+    private record Request(int group, int node) {}
+
+    Snapshots(Services services, Groups groups) {
+        this.services = services;
+        this.groups = groups;
+        policy = new SavePolicy(services, groups);
+        restUntilNanos = services.clock().nanos();
+    }
+
+    void requestTransfer(int id, int node) {
+        Group group = Objects.requireNonNull(groups.find(id));
+        Request request = new Request(id, node);
+        if (!group.hasState() || requestedAt.put(request, services.clock().now()) == null) {
+            return;
+        }
+        if (isFree(group) && jobs.stream().filter(Upload.class::isInstance).count() < MAX_UPLOADS) {
+            start(group, () -> new Upload(group, node, services));
+        }
+    }
+
+    /** Takes the group's digest as of now, unless it is busy with a snapshot: the others will still compare theirs. */
+    void audit(Group group) {
+        if (jobOf(group) == null && !groups.isLoading()) {
+            jobs.add(new ImageJob.Digest(group));
+        }
+    }
+
+    void cancel(Group group) {
+        ImageJob job = jobOf(group);
+        if (job != null) {
+            job.cancel();
+            jobs.remove(job);
+        }
+    }
+
+    void cancelDownload(Group group) {
+        Download download = downloadOf(group);
+        if (download != null) {
+            download.cancel();
+            downloads.remove(download);
+        }
+    }
+
+    void onChunk(int from, ByteReader in) {
+        int id = in.natural();
+        long term = in.varint();
+        long transfer = in.i64();
+        long number = in.varint();
+        byte[] chunk = in.blob();
+        Group group = groups.find(id);
+        if (group == null || !group.replica.admitsSnapshotFrom(term)) {
+            Download.acknowledge(services.peers(), from, id, transfer, Download.ALL_TAKEN);
+            return;
+        }
+        groups.activate(group);
+        Download download = downloadOf(group);
+        if (number == 0
+                && chunk.length > 0
+                && (download == null || (download.transfer != transfer && !download.isComplete()))) {
+            SnapshotHeader.decode(chunk); // Nothing is begun for a malformed one.
+            cancelDownload(group);
+            download = new Download(group, from, transfer, services);
+            downloads.add(download);
+        }
+        if (download != null && download.transfer == transfer) {
+            download.onChunk(number, chunk);
+        }
+    }
+
+    void onAck(int from, ByteReader in) {
+        Group group = groups.find(in.natural());
+        long transfer = in.i64();
+        long chunks = in.varint();
+        if (group != null
+                && jobOf(group) instanceof Upload upload
+                && upload.node == from
+                && upload.transfer == transfer) {
+            upload.onAck(chunks);
+            requestedAt.remove(new Request(group.id, from));
+        }
+    }
+
+    void tick() {
+        long now = services.clock().now();
+        if (now >= nextPlanAt) {
+            nextPlanAt = now + PLAN_EVERY_MILLIS;
+            requestedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);
+            planSave();
+        }
+    }
+
+    boolean step(boolean idle) {
+        if (jobs.isEmpty() && downloads.isEmpty()) {
+            return false;
+        }
+        downloads.removeIf(download -> download.isOver(this));
+        if (jobs.removeIf(ImageJob::isOver)) {
+            planSave();
+        }
+        long start = services.clock().nanos();
+        ImageJob job = nextReadyJob();
+        if (job != null && (idle || start - restUntilNanos >= 0)) {
+            job.step();
+            long end = services.clock().nanos();
+            restUntilNanos = end + REST_FACTOR * Math.clamp(end - start, 0, 5_000_000);
+        }
+        return job != null;
+    }
+
+    private @Nullable ImageJob nextReadyJob() {
+        for (int tried = 0; tried < jobs.size(); tried++) {
+            nextJob = (nextJob + 1) % jobs.size();
+            if (jobs.get(nextJob).canStep()) {
+                return jobs.get(nextJob);
+            }
+        }
+        return null;
+    }
+
+    private void planSave() {
+        Group group = jobs.stream().anyMatch(ImageJob.Save.class::isInstance) ? null : policy.next(this::isFree);
+        if (group != null) {
+            start(group, () -> new ImageJob.Save(group, services.store()));
+        }
+    }
+
+    private void start(Group group, Supplier<ImageJob> job) {
+        cancel(group);
+        jobs.add(job.get());
+    }
+
+    /** An audit gives way to anything else. */
+    private boolean isFree(Group group) {
+        ImageJob job = jobOf(group);
+        return job == null || job instanceof ImageJob.Digest;
+    }
+
+    private @Nullable ImageJob jobOf(Group group) {
+        return jobs.stream().filter(job -> job.group == group).findFirst().orElse(null);
+    }
+
+    private @Nullable Download downloadOf(Group group) {
+        return downloads.stream()
+                .filter(download -> download.group == group)
+                .findFirst()
+                .orElse(null);
+    }
+}

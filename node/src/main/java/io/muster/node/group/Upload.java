@@ -1,0 +1,69 @@
+package io.muster.node.group;
+
+import io.muster.node.Lane;
+import io.muster.node.link.Topic;
+import io.muster.protocol.ByteWriter;
+
+/** Sends a snapshot to a peer, no faster than the peer takes it. Any loss ends it, and the peer asks again. */
+final class Upload extends ImageJob {
+    static final long STALL_MILLIS = 2000;
+
+    private static final int WINDOW_CHUNKS = 16;
+
+    /** Leaves most of a link and of the peer's disk to callers. */
+    private static final long BYTES_PER_MILLI = 100_000;
+
+    final int node;
+    final long transfer;
+
+    private final Services services;
+    private final long startedAt;
+    private long progressAt;
+    private long sentBytes;
+    private long sent;
+    private long taken;
+
+    Upload(Group group, int node, Services services) {
+        super(group);
+        this.node = node;
+        this.services = services;
+        transfer = services.random().nextLong();
+        startedAt = progressAt = services.clock().now();
+    }
+
+    /** A peer that wants no more says that it has taken everything. */
+    void onAck(long chunks) {
+        taken = Math.max(taken, chunks);
+        progressAt = services.clock().now();
+    }
+
+    @Override
+    boolean hasRoom() {
+        return sent - taken < WINDOW_CHUNKS && sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI;
+    }
+
+    @Override
+    void write(byte[] chunk) {
+        ByteWriter out = services.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
+        out.varint(group.id)
+                .varint(group.replica.term())
+                .i64(transfer)
+                .varint(sent++)
+                .blob(chunk);
+        sentBytes += chunk.length;
+    }
+
+    @Override
+    void end(long digest) {
+        write(new byte[0]);
+    }
+
+    @Override
+    boolean isOver() {
+        boolean over = taken == Download.ALL_TAKEN || services.clock().now() - progressAt > STALL_MILLIS;
+        if (over) {
+            cancel();
+        }
+        return over;
+    }
+}

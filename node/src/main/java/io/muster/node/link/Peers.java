@@ -1,0 +1,125 @@
+package io.muster.node.link;
+
+import io.muster.node.Lane;
+import io.muster.node.Network;
+import io.muster.protocol.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the messages of a turn into one packet for each peer and lane, and notes when each peer was last heard. */
+public final class Peers {
+    private static final int PACKET_BYTES = 512 << 10;
+
+    /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones (O4). */
+    private static final long REOPEN_AFTER_MILLIS = 1500;
+
+    /** Messages of this size or more belong on the bulk lane. */
+    private static final int BULK_BYTES = 128 << 10;
+
+    private final int self;
+    private final Network network;
+    private final NodeClock clock;
+    private final IntFunction<@Nullable String> addresses;
+    private final Consumer<byte[]> toSelf;
+    private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
+    private final List<Outbox> unsent = new ArrayList<>();
+
+    private static final class Peer {
+        final Map<Lane, Outbox> outboxes = new EnumMap<>(Lane.class);
+        long heardAt = -1;
+        long unansweredSince;
+    }
+
+    private record Outbox(int node, Peer peer, Lane lane, ByteWriter packet) {}
+
+    public Peers(
+            int self,
+            Network network,
+            NodeClock clock,
+            IntFunction<@Nullable String> addresses,
+            Consumer<byte[]> toSelf) {
+        this.self = self;
+        this.network = network;
+        this.clock = clock;
+        this.addresses = addresses;
+        this.toSelf = toSelf;
+    }
+
+    public static Lane laneFor(int bytes) {
+        return bytes >= BULK_BYTES ? Lane.BULK : Lane.DATA;
+    }
+
+    /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
+    public ByteWriter begin(int node, Lane lane, Topic topic) {
+        Peer peer = peer(node);
+        Outbox outbox = peer.outboxes.get(lane);
+        if (outbox == null) {
+            outbox = new Outbox(node, peer, lane, new ByteWriter());
+            peer.outboxes.put(lane, outbox);
+        }
+        ByteWriter packet = outbox.packet();
+        if (packet.size() >= PACKET_BYTES) {
+            send(outbox);
+        }
+        if (packet.isEmpty()) {
+            unsent.add(outbox);
+            packet.varint(clock.clusterTime());
+        }
+        return packet.u8(topic.code());
+    }
+
+    /** Starts a message that the peer always answers, so that its silence means something. */
+    public ByteWriter ask(int node, Lane lane, Topic topic) {
+        Peer peer = peer(node);
+        if (peer.unansweredSince == 0) {
+            peer.unansweredSince = clock.now();
+        } else if (clock.now() - peer.unansweredSince >= REOPEN_AFTER_MILLIS && node != self) {
+            peer.unansweredSince = clock.now();
+            network.reset(node);
+        }
+        return begin(node, lane, topic);
+    }
+
+    public void flush() {
+        for (int i = 0; i < unsent.size(); i++) {
+            send(unsent.get(i));
+        }
+        unsent.clear();
+    }
+
+    public void heardFrom(int node) {
+        Peer peer = peer(node);
+        peer.heardAt = clock.now();
+        peer.unansweredSince = 0;
+    }
+
+    /** By the node's clock, or -1. */
+    public long lastHeard(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? -1 : peer.heardAt;
+    }
+
+    private void send(Outbox outbox) {
+        ByteWriter packet = outbox.packet();
+        if (packet.isEmpty()) {
+            return;
+        }
+        if (outbox.node() == self) {
+            toSelf.accept(packet.toArray());
+        } else {
+            network.send(outbox.node(), addresses.apply(outbox.node()), outbox.lane(), packet.array(), packet.size());
+        }
+        packet.clear();
+    }
+
+    private Peer peer(int node) {
+        return peers.computeIfAbsent(node, _ -> new Peer());
+    }
+}

@@ -1,0 +1,37 @@
+package io.muster.node.link;
+
+import io.muster.protocol.ByteReader;
+import java.util.List;
+
+/** What a message between nodes is about. A packet is the sender's cluster time, then messages that start with this. */
+public enum Topic {
+    /** Group, replication message. */
+    REPLICATION,
+    /** Group, kind, length, envelopes. */
+    CALLS,
+    /** Relay, length, reply batch. */
+    REPLIES,
+    /** Group. */
+    WHO_LEADS,
+    /** Group, then its {@link Leadership}. */
+    LEADERSHIP,
+    /** Group, term, transfer, number, chunk. An empty chunk is the last. */
+    SNAPSHOT_CHUNK,
+    /** Group, transfer, chunks taken. */
+    SNAPSHOT_ACK,
+    /** Group, index, digest. */
+    DIGEST,
+    /** Bytes for the housekeeper. */
+    HOUSEKEEPING;
+
+    private static final List<Topic> ALL = List.of(values());
+
+    public static Topic read(ByteReader in) {
+        return ALL.get(in.upTo(ALL.size() - 1));
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
+    int code() {
+        return ordinal();
+    }
+}

@@ -1,0 +1,70 @@
+package io.muster.node.relay;
+
+import io.muster.placement.SystemTypes;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a relay passes a call on. What it lets through can be parsed by every replica. */
+final class Admission {
+    private static final byte[] NODE_TYPE = Operation.NODE_TYPE.getBytes(StandardCharsets.UTF_8);
+    private static final byte[] NAMESPACES_TYPE = "$namespaces".getBytes(StandardCharsets.UTF_8);
+    private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
+
+    static final byte[] BUSY = Status.NOT_SENT.result("the node has too many calls under way");
+
+    private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
+    private static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is stale");
+
+    private final Home home;
+    private final long staleStampMillis;
+
+    Admission(Home home, long staleStampMillis) {
+        this.home = home;
+        this.staleStampMillis = staleStampMillis;
+    }
+
+    static boolean isForNode(CallView call) {
+        return call.isSystem() && call.type().is(NODE_TYPE);
+    }
+
+    /** The result that turns the call back, or null if it may go on. */
+    byte @Nullable [] refusal(CallView call, Role role) {
+        if (call.argumentsLength() > Limits.MAX_PAYLOAD_BYTES) {
+            return Status.TOO_LARGE.result("the arguments take " + call.argumentsLength() + " bytes; the limit is "
+                    + Limits.MAX_PAYLOAD_BYTES);
+        }
+        if (isForNode(call)) {
+            return null;
+        }
+        if (call.isSystem() && role != Role.NODE) {
+            if (!isPublic(call)) {
+                return Status.DENIED.result(
+                        "only nodes may call " + call.type() + " " + call.name() + " " + call.method());
+            }
+            if (role != Role.OPERATOR && !call.type().is(NAMESPACES_TYPE)) {
+                return Status.DENIED.result("only an operator may call " + call.type());
+            }
+        }
+        if (!home.isServing()) {
+            return NOT_SERVING;
+        }
+        // A group could already refuse so old a stamp as expired; a first attempt can still take a fresh one.
+        boolean stale = call.kind() == CallHeader.GENERATED
+                && !call.isRetry()
+                && call.stamp() < home.clusterTime() - staleStampMillis;
+        return stale ? STALE : null;
+    }
+
+    private static boolean isPublic(CallView call) {
+        if (call.type().is(RANGE_TYPE)) {
+            return call.isRead();
+        }
+        return call.namespace() == CallHeader.DEFAULT_NAMESPACE
+                && SystemTypes.isPublic(call.name().toString(), call.method().toString());
+    }
+}

@@ -1,0 +1,92 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import java.util.List;
+
+/**
+ * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
+ * (a 32-bit origin and a 64-bit tag) and the call as the client sent it. Runs are joined by concatenation.
+ */
+public final class Envelopes {
+    private static final int RELAY_BITS = 8;
+
+    public static final int MAX_RELAYS = 1 << RELAY_BITS;
+
+    private final ByteReader in = new ByteReader(new byte[0]);
+    private final CallView call = new CallView();
+    private int start;
+    private int origin;
+    private long tag;
+    private int callOffset;
+
+    /** How the primary treats a run. */
+    public enum Kind {
+        WRITES,
+        /** Writes that may have a record already, and then need no new log entry. */
+        RETRIES,
+        READS;
+
+        private static final List<Kind> ALL = List.of(values());
+
+        public static Kind read(ByteReader in) {
+            return ALL.get(in.upTo(ALL.size() - 1));
+        }
+
+        @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
+        public int code() {
+            return ordinal();
+        }
+    }
+
+    public static int origin(int node, int relay) {
+        return node << RELAY_BITS | relay;
+    }
+
+    public static int nodeOf(int origin) {
+        return origin >>> RELAY_BITS;
+    }
+
+    public static int relayOf(int origin) {
+        return origin & (MAX_RELAYS - 1);
+    }
+
+    static void write(ByteWriter out, int origin, long tag, byte[] call, int length) {
+        out.i32(length).i32(origin).i64(tag).raw(call, 0, length);
+    }
+
+    public Envelopes wrap(byte[] bytes, int offset, int length) {
+        in.wrap(bytes, offset, length);
+        return this;
+    }
+
+    /** Moves to the next call, if there is one. */
+    public boolean next() {
+        if (!in.hasMore()) {
+            return false;
+        }
+        start = in.position();
+        int length = in.i32();
+        origin = in.i32();
+        tag = in.i64();
+        callOffset = in.skip(length);
+        return true;
+    }
+
+    public int origin() {
+        return origin;
+    }
+
+    public long tag() {
+        return tag;
+    }
+
+    public CallView call() {
+        return call.wrap(in.array(), callOffset, in.position() - callOffset);
+    }
+
+    public void copyTo(ByteWriter out) {
+        out.raw(in.array(), start, in.position() - start);
+    }
+}

@@ -1,0 +1,29 @@
+package io.muster.node.relay;
+
+import java.util.List;
+
+/** The node, as its relays see it. Any thread may call these methods. */
+public interface Home {
+    int node();
+
+    String clusterId();
+
+    long nowMillis();
+
+    long clusterTime();
+
+    /** False until the node has learned the cluster's time, and again once it is stopping. */
+    boolean isServing();
+
+    /** Addresses that clients may use. */
+    List<String> addresses();
+
+    /** Sends sections, each a varint group, a {@link Envelopes.Kind}, a varint length and that many bytes of calls. */
+    void forward(byte[] sections);
+
+    /** Calls to these groups are taking long: make sure that they went to the right place. */
+    void checkRoutes(int[] groups);
+
+    /** Answers a call of the node's own type. */
+    void callNode(byte[] call, Role role, int origin, long tag);
+}

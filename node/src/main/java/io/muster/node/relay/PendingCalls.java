@@ -1,0 +1,82 @@
+package io.muster.node.relay;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A relay's unanswered calls, found by tag: a place in this table, and a serial number that no earlier run used. */
+final class PendingCalls {
+    private static final int PLACE_BITS = 18;
+    private static final int MAX_CALLS = 1 << PLACE_BITS;
+    private static final int IDLE_PLACES = 4096;
+
+    private final ArrayList<PendingCall> places = new ArrayList<>();
+    private final IntArrayList free = new IntArrayList();
+    private final long maxBytes;
+    private long serial;
+    private long bytes;
+
+    PendingCalls(long maxBytes, RandomGenerator random) {
+        this.maxBytes = maxBytes;
+        serial = random.nextLong();
+    }
+
+    boolean isEmpty() {
+        return free.size() == places.size();
+    }
+
+    boolean hasRoomFor(int length) {
+        return isEmpty() || (places.size() - free.size() < MAX_CALLS && bytes + length <= maxBytes);
+    }
+
+    PendingCall add(Session session, byte[] source, int offset, int length) {
+        if (free.isEmpty()) {
+            free.add(places.size());
+            places.add(new PendingCall());
+        }
+        int place = free.popInt();
+        PendingCall call = places.get(place);
+        call.tag = ++serial << PLACE_BITS | place;
+        call.session = session;
+        call.keep(source, offset, length);
+        bytes += length;
+        return call;
+    }
+
+    @Nullable
+    PendingCall find(long tag) {
+        int place = placeOf(tag);
+        PendingCall call = place < places.size() ? places.get(place) : null;
+        return call != null && call.tag == tag && call.session != null ? call : null;
+    }
+
+    void remove(PendingCall call) {
+        bytes -= call.length;
+        call.release();
+        free.add(placeOf(call.tag));
+    }
+
+    /** The action may remove the call that it is given. */
+    void forEach(Consumer<PendingCall> action) {
+        for (PendingCall call : places) {
+            if (call.session != null) {
+                action.accept(call);
+            }
+        }
+    }
+
+    /** Gives back what a burst took. */
+    void shrinkIfIdle() {
+        if (isEmpty() && places.size() > IDLE_PLACES * 4) {
+            places.clear();
+            places.trimToSize();
+            free.clear();
+        }
+    }
+
+    private static int placeOf(long tag) {
+        return (int) tag & (MAX_CALLS - 1);
+    }
+}

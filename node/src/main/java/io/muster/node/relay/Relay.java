@@ -1,0 +1,254 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.state.Slots;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes its clients' calls to their groups in batches, and sends them again until they are answered, so that clients
+ * rarely notice a failover. It keeps nothing that matters: if it dies, they retry elsewhere with the same ids. One
+ * thread owns it.
+ */
+public final class Relay {
+    public static final long TICK_MILLIS = 20;
+
+    /** After this long without an answer, the call's route is checked. */
+    private static final long SLOW_MILLIS = 100;
+
+    /** Known losses cause a resend at once. This guards against the rest, and doubles up to the next. */
+    private static final long FIRST_RESEND_MILLIS = 1000;
+
+    private static final long LAST_RESEND_MILLIS = 8000;
+    private static final int FORWARD_BYTES = 256 << 10;
+    private static final int SPARE_BUFFERS = 16;
+
+    final Home home;
+    final RandomGenerator random;
+    final ByteReader reader = new ByteReader(new byte[0]);
+
+    private final int origin;
+    private final Admission admission;
+    private final PendingCalls pending;
+    private final CallBatches batches;
+    private final CallView view = new CallView();
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private final List<Session> toFlush = new ArrayList<>();
+    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
+    private final ReplyBatch.Reader replyReader = this::onReply;
+    private int[] groupIds;
+    private long nextScanAt;
+
+    public Relay(
+            Home home, int index, int[] groupIds, long maxPendingBytes, long staleStampMillis, RandomGenerator random) {
+        this.home = home;
+        this.groupIds = groupIds;
+        this.random = random;
+        origin = Envelopes.origin(home.node(), index);
+        admission = new Admission(home, staleStampMillis);
+        pending = new PendingCalls(maxPendingBytes, random);
+        batches = new CallBatches(origin);
+    }
+
+    /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */
+    public Session open(Connection connection, Function<String, @Nullable Role> authenticate) {
+        Session session = new Session(this, connection, authenticate, null);
+        sessions.add(session);
+        return session;
+    }
+
+    /** A connection from inside the node, which needs no hello and is never told to move. */
+    public Session openTrusted(Connection connection, Role role) {
+        return new Session(this, connection, _ -> role, role);
+    }
+
+    public boolean hasPending() {
+        return !pending.isEmpty();
+    }
+
+    /** Call it after each batch of input, and every {@link #TICK_MILLIS} while {@link #hasPending()}. */
+    public void turn() {
+        long now = home.nowMillis();
+        if (now >= nextScanAt) {
+            nextScanAt = now + TICK_MILLIS / 2;
+            scan(now);
+        }
+        forwardGathered();
+        for (int i = 0; i < toFlush.size(); i++) {
+            toFlush.get(i).flush();
+        }
+        toFlush.clear();
+    }
+
+    public void onReplies(byte[] bytes, int offset, int length) {
+        ReplyBatch.read(bytes, offset, length, replyReader);
+    }
+
+    /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */
+    public void resend(int group) {
+        pending.forEach(call -> {
+            if (call.group == group) {
+                send(call, true);
+            }
+        });
+    }
+
+    /** Groups have split. Calls follow their objects, parked ones included (M3). */
+    public void useGroups(int[] ids) {
+        groupIds = ids;
+        pending.forEach(call -> {
+            if (call.slot >= 0 && call.group != groupOf(call.slot)) {
+                send(call, true);
+            }
+        });
+    }
+
+    /** This node cannot reach the group, though another might. */
+    public void moveOnFrom(int group, long olderThanMillis) {
+        long before = home.nowMillis() - olderThanMillis;
+        pending.forEach(call -> {
+            if (call.group == group && call.receivedAt <= before && sessions.contains(call.session)) {
+                Objects.requireNonNull(call.session).tellToMoveOn();
+            }
+        });
+    }
+
+    /** This node is stopping. */
+    public void moveEveryoneOn() {
+        List.copyOf(sessions).forEach(Session::tellToMoveOn);
+    }
+
+    void onCall(Session session, Role role, long requestId, byte[] bytes, int offset, int length) {
+        int slot;
+        try {
+            view.wrap(bytes, offset, length);
+            slot = Admission.isForNode(view) ? -1 : Slots.of(view);
+        } catch (MalformedException e) {
+            session.reply(requestId, Status.MALFORMED.result(String.valueOf(e.getMessage())));
+            return;
+        }
+        byte[] refusal = pending.hasRoomFor(length) ? admission.refusal(view, role) : Admission.BUSY;
+        if (refusal != null) {
+            session.reply(requestId, refusal);
+            if (!home.isServing() && slot >= 0 && sessions.contains(session)) {
+                session.tellToMoveOn();
+            }
+            return;
+        }
+        PendingCall call = pending.add(session, bytes, offset, length);
+        call.requestId = requestId;
+        call.slot = slot;
+        call.isRead = view.isRead();
+        call.receivedAt = home.nowMillis();
+        call.resendEveryMillis = FIRST_RESEND_MILLIS;
+        if (slot >= 0) {
+            send(call, view.isRetry());
+        } else {
+            call.group = -1;
+            home.callNode(Arrays.copyOf(call.bytes, length), role, origin, call.tag);
+        }
+    }
+
+    void forget(Session session) {
+        sessions.remove(session);
+    }
+
+    void flushAtEndOfTurn(Session session) {
+        toFlush.add(session);
+    }
+
+    ByteWriter borrowBuffer() {
+        return spareBuffers.isEmpty() ? new ByteWriter() : spareBuffers.pop();
+    }
+
+    void returnBuffer(ByteWriter buffer) {
+        if (spareBuffers.size() < SPARE_BUFFERS) {
+            buffer.clear();
+            spareBuffers.push(buffer);
+        }
+    }
+
+    private void onReply(long tag, byte[] bytes, int offset, int length) {
+        PendingCall call = pending.find(tag);
+        if (call == null) {
+            return; // The answer to a second copy.
+        }
+        if (Status.of(bytes[offset]).outcome() == Status.Outcome.SEND_AGAIN) {
+            defer(call);
+            return;
+        }
+        Session session = Objects.requireNonNull(call.session);
+        long requestId = call.requestId;
+        pending.remove(call);
+        session.reply(requestId, bytes, offset, length);
+    }
+
+    /** The longer a call has been put off, the longer it pauses, so that an overloaded group can drain (O1). */
+    private void defer(PendingCall call) {
+        long now = home.nowMillis();
+        long pause = Math.clamp((now - call.receivedAt) / 2, 5, FIRST_RESEND_MILLIS / 2);
+        call.resendAt = now + pause + random.nextLong(pause);
+        call.deferred = true;
+    }
+
+    private void send(PendingCall call, boolean again) {
+        call.group = groupOf(call.slot);
+        call.resendAt = home.nowMillis() + call.resendEveryMillis;
+        call.deferred = false;
+        batches.add(call, call.isRead ? Envelopes.Kind.READS : again ? Envelopes.Kind.RETRIES : Envelopes.Kind.WRITES);
+        if (batches.gatheredBytes() >= FORWARD_BYTES) {
+            forwardGathered();
+        }
+    }
+
+    private void forwardGathered() {
+        if (batches.gatheredBytes() > 0) {
+            home.forward(batches.take());
+        }
+    }
+
+    private void scan(long now) {
+        if (pending.isEmpty()) {
+            pending.shrinkIfIdle();
+            return;
+        }
+        IntSet slowGroups = new IntOpenHashSet();
+        pending.forEach(call -> {
+            if (Objects.requireNonNull(call.session).isClosed()) {
+                pending.remove(call);
+            } else if (call.slot >= 0) {
+                if (call.deferred || now - call.receivedAt >= SLOW_MILLIS) {
+                    slowGroups.add(call.group);
+                }
+                if (now >= call.resendAt) {
+                    call.resendEveryMillis =
+                            Math.min(call.resendEveryMillis * (call.deferred ? 1 : 2), LAST_RESEND_MILLIS);
+                    send(call, true);
+                }
+            }
+        });
+        if (!slowGroups.isEmpty()) {
+            home.checkRoutes(slowGroups.toIntArray());
+        }
+    }
+
+    private int groupOf(int slot) {
+        int found = Arrays.binarySearch(groupIds, slot);
+        return groupIds[found >= 0 ? found : -found - 2];
+    }
+}

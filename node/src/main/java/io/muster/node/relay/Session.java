@@ -1,0 +1,156 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
+public final class Session {
+    private static final int ADDRESSES_OFFERED = 8;
+    private static final int FLUSH_BYTES = 64 << 10;
+
+    private final Relay relay;
+    private final Connection connection;
+    private final Function<String, @Nullable Role> authenticate;
+    private @Nullable Role role;
+    private @Nullable ByteWriter gathered;
+    private int unanswered;
+    private boolean closed;
+    private boolean toldToMove;
+
+    Session(Relay relay, Connection connection, Function<String, @Nullable Role> authenticate, @Nullable Role role) {
+        this.relay = relay;
+        this.connection = connection;
+        this.authenticate = authenticate;
+        this.role = role;
+    }
+
+    /** Takes one frame, from its type byte on. The bytes are copied if they are kept. */
+    public void receive(byte[] bytes, int offset, int length) {
+        if (closed) {
+            return;
+        }
+        try {
+            ByteReader in = relay.reader.wrap(bytes, offset, length);
+            int type = in.u8();
+            if (role == null) {
+                greet(type, in);
+            } else if (type == Frames.CALL) {
+                long requestId = in.varint();
+                unanswered++;
+                relay.onCall(this, role, requestId, bytes, in.position(), in.remaining());
+            } else if (type == Frames.PING) {
+                sendFrame(Frames.PONG, out -> out.varint(relay.home.clusterTime()));
+            } else {
+                throw new MalformedException("a client cannot send a frame of type " + type);
+            }
+        } catch (MalformedException e) {
+            sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
+        }
+    }
+
+    /** The connection is gone. Its calls may still take effect, and its waits stay in their objects. */
+    public void closed() {
+        closed = true;
+        gathered = null;
+        relay.forget(this);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void reply(long requestId, byte[] result) {
+        reply(requestId, result, 0, result.length);
+    }
+
+    /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
+    void reply(long requestId, byte[] bytes, int offset, int length) {
+        unanswered--;
+        if (closed) {
+            return;
+        }
+        if (gathered == null) {
+            gathered = relay.borrowBuffer();
+            if (unanswered > 0) {
+                relay.flushAtEndOfTurn(this);
+            }
+        }
+        int begun = Frames.begin(gathered, Frames.REPLY);
+        gathered.varint(requestId)
+                .varint(relay.home.clusterTime())
+                .raw(bytes, offset, length)
+                .endSection(begun);
+        if (unanswered == 0 || gathered.size() >= FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    void flush() {
+        ByteWriter out = gathered;
+        if (out != null) {
+            gathered = null;
+            connection.send(out.array(), out.size());
+            relay.returnBuffer(out);
+        }
+    }
+
+    void tellToMoveOn() {
+        if (role != null && !closed && !toldToMove) {
+            toldToMove = true;
+            flush();
+            sendFrame(Frames.MOVE_ON, _ -> {});
+        }
+    }
+
+    private void greet(int type, ByteReader in) {
+        if (type != Frames.HELLO || in.i32() != Frames.MAGIC) {
+            throw new MalformedException("the first frame must be a hello");
+        }
+        long version = in.varint();
+        if (version != Frames.VERSION) {
+            throw new MalformedException("this node speaks version " + Frames.VERSION + ", not " + version);
+        }
+        role = authenticate.apply(in.text());
+        if (role == null) {
+            sayGoodbye(Status.DENIED, "the token is missing or wrong");
+        } else {
+            sendFrame(Frames.WELCOME, this::writeWelcome);
+        }
+    }
+
+    private void writeWelcome(ByteWriter out) {
+        Home home = relay.home;
+        RandomGenerator random = relay.random;
+        out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
+        List<String> addresses = home.addresses();
+        int count = Math.min(ADDRESSES_OFFERED, addresses.size());
+        out.varint(home.clusterTime()).varint(count);
+        int first = count == 0 ? 0 : random.nextInt(addresses.size());
+        for (int i = 0; i < count; i++) {
+            out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));
+        }
+    }
+
+    private void sayGoodbye(Status status, String reason) {
+        sendFrame(Frames.GOODBYE, out -> out.raw(status.result(reason)));
+        closed();
+        connection.close();
+    }
+
+    private void sendFrame(int type, Consumer<ByteWriter> body) {
+        ByteWriter out = relay.borrowBuffer();
+        int begun = Frames.begin(out, type);
+        body.accept(out);
+        out.endSection(begun);
+        connection.send(out.array(), out.size());
+        relay.returnBuffer(out);
+    }
+}
