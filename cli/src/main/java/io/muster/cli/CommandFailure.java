@@ -1,5 +1,9 @@
 package io.muster.cli;
 
+import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
+import io.muster.protocol.Status;
+
 /** Ends a command with one line on stderr and an exit status. */
 public final class CommandFailure extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -27,6 +31,11 @@ public final class CommandFailure extends RuntimeException {
     /** The outcome is unknown. */
     public static CommandFailure noAnswer(String message) {
         return new CommandFailure(NO_ANSWER, message);
+    }
+
+    static CommandFailure of(MusterException failure) {
+        boolean answered = failure instanceof DidNotHappenException && failure.status() != Status.NOT_SENT;
+        return new CommandFailure(answered ? REFUSED : NO_ANSWER, String.valueOf(failure.getMessage()));
     }
 
     public int exitStatus() {

@@ -1,5 +1,9 @@
 package io.muster.cli;
 
+import io.muster.cli.local.LocalCommand;
+import io.muster.client.MusterException;
+import io.muster.server.StartFailure;
+import io.muster.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -27,6 +31,9 @@ import picocli.CommandLine.ScopeType;
             "3:no answer in time, so the outcome is unknown"
         },
         subcommands = {
+            LocalCommand.class,
+            CallCommand.class,
+            NamespaceCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MusterCommand {
@@ -36,18 +43,29 @@ public final class MusterCommand {
         System.exit(commandLine().execute(arguments));
     }
 
-    static CommandLine commandLine() {
+    public static CommandLine commandLine() {
         return new CommandLine(new MusterCommand())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Durations::parse)
+                .registerConverter(Address.class, MusterCommand::address)
                 .setExecutionExceptionHandler(MusterCommand::explain);
+    }
+
+    private static Address address(String text) {
+        try {
+            return Address.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
     private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         CommandFailure explained = switch (failure) {
             case CommandFailure own -> own;
+            case MusterException call -> CommandFailure.of(call);
+            case StartFailure start -> CommandFailure.refused(String.valueOf(start.getMessage()));
             case IOException io -> CommandFailure.refused(io.toString());
             case UncheckedIOException io -> CommandFailure.refused(String.valueOf(io.getCause()));
             default -> throw failure;

@@ -1,0 +1,122 @@
+package io.muster.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.SparseLongs;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Values as they are typed and printed on the command line. */
+final class ValueText {
+    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
+    private static final Pattern NUMBER =
+            Pattern.compile("[-+]?((\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?|Infinity)|NaN");
+    private static final String BYTES_PREFIX = "base64:";
+    private static final String SPARSE_PREFIX = "sparse:";
+
+    private ValueText() {}
+
+    /** Throws {@link IllegalArgumentException} for text that starts like a form and does not keep to it. */
+    static @Nullable Object parse(String text) {
+        if (NUMBER.matcher(text).matches()) {
+            return number(text);
+        } else if (text.startsWith(BYTES_PREFIX)) {
+            return Base64.getDecoder().decode(text.substring(BYTES_PREFIX.length()));
+        } else if (text.startsWith(SPARSE_PREFIX)) {
+            return sparse(text.substring(SPARSE_PREFIX.length()));
+        } else if (text.matches("(?s)[\\[{\"].*|true|false|null")) {
+            return json(text);
+        }
+        List<String> parts = List.of(text.split(","));
+        boolean isVector = !parts.isEmpty() && parts.stream().allMatch(NUMBER.asMatchPredicate());
+        return isVector ? vector(parts.stream().map(ValueText::number).toList()) : text;
+    }
+
+    static String format(@Nullable Object value) {
+        return switch (value) {
+            case null -> "null";
+            case long[] longs -> commas(Arrays.stream(longs).boxed());
+            case double[] doubles -> commas(Arrays.stream(doubles).boxed());
+            case byte[] bytes -> BYTES_PREFIX + Base64.getEncoder().encodeToString(bytes);
+            case SparseLongs(int length, int[] indices, long[] values) ->
+                formatSparse(length, indices, Arrays.stream(values).boxed().toList());
+            case SparseDoubles(int length, int[] indices, double[] values) ->
+                formatSparse(length, indices, Arrays.stream(values).boxed().toList());
+            case List<?> _, Map<?, ?> _ -> Json.line(value);
+            default -> value.toString();
+        };
+    }
+
+    private static Number number(String text) {
+        if (!INTEGER.matcher(text).matches()) {
+            return Double.valueOf(text);
+        }
+        try {
+            return Long.valueOf(text);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException(text + " overflows a 64-bit integer", e);
+        }
+    }
+
+    private static Object vector(List<? extends Number> numbers) {
+        return numbers.stream().allMatch(Long.class::isInstance)
+                ? numbers.stream().mapToLong(Number::longValue).toArray()
+                : numbers.stream().mapToDouble(Number::doubleValue).toArray();
+    }
+
+    private static Object sparse(String text) {
+        String[] parts = text.split("[:,=]", -1);
+        if (parts.length % 2 == 0 || !Arrays.stream(parts).allMatch(NUMBER.asMatchPredicate())) {
+            throw new IllegalArgumentException("a sparse vector is written sparse:LENGTH:INDEX=VALUE,INDEX=VALUE");
+        }
+        int length = Integer.parseInt(parts[0]);
+        int count = parts.length / 2;
+        int[] indices = IntStream.range(0, count)
+                .map(i -> Integer.parseInt(parts[2 * i + 1]))
+                .toArray();
+        Object values = vector(IntStream.range(0, count)
+                .mapToObj(i -> number(parts[2 * i + 2]))
+                .toList());
+        return values instanceof long[] longs
+                ? new SparseLongs(length, indices, longs)
+                : new SparseDoubles(length, indices, (double[]) values);
+    }
+
+    private static @Nullable Object json(String text) {
+        try {
+            return withVectors(Json.MAPPER.readValue(text, Object.class));
+        } catch (JsonProcessingException e) {
+            throw new IllegalArgumentException("an argument is not valid JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static @Nullable Object withVectors(@Nullable Object parsed) {
+        if (parsed instanceof Map<?, ?> map) {
+            Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
+            map.forEach((key, item) -> converted.put(key, withVectors(item)));
+            return converted;
+        } else if (parsed instanceof List<?> list) {
+            return !list.isEmpty() && list.stream().allMatch(Number.class::isInstance)
+                    ? vector(list.stream().map(Number.class::cast).toList())
+                    : list.stream().map(ValueText::withVectors).toList();
+        }
+        return parsed;
+    }
+
+    private static String formatSparse(int length, int[] indices, List<?> values) {
+        Stream<String> pairs = IntStream.range(0, indices.length).mapToObj(i -> indices[i] + "=" + values.get(i));
+        return SPARSE_PREFIX + length + (indices.length == 0 ? "" : ":") + commas(pairs);
+    }
+
+    private static String commas(Stream<?> items) {
+        return items.map(String::valueOf).collect(Collectors.joining(","));
+    }
+}

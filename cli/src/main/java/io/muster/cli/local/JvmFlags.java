@@ -1,0 +1,47 @@
+package io.muster.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The JVM flags of a node that shares this machine with others: those of any node, and its share of the machine. */
+final class JvmFlags {
+    private static final int MIN_HEAP_MIB = 256;
+    private static final int MAX_HEAP_MIB = 8192;
+    private static final int MAX_CORES = 8;
+
+    /** Heaps get half the memory. The rest is for buffers, the page cache and the workers. */
+    private static final int HEAPS_PER_MACHINE = 2;
+
+    private JvmFlags() {}
+
+    static List<String> forOneOf(int nodes, boolean pinnedToCpus) throws IOException {
+        List<String> flags = new ArrayList<>();
+        try (InputStream file = Objects.requireNonNull(JvmFlags.class.getResourceAsStream("/node-jvm.options"))) {
+            new String(file.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-"))
+                    .forEach(flags::add);
+        }
+        long memoryMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        int heapMib = Math.clamp(memoryMib / HEAPS_PER_MACHINE / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        flags.add("-Xmx" + heapMib + "m");
+        flags.add("-Xms" + heapMib / 4 + "m");
+        if (!pinnedToCpus) {
+            int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
+            flags.add("-XX:ActiveProcessorCount=" + cores);
+        }
+        String extra = System.getenv().getOrDefault("MUSTER_JAVA_OPTS", "").strip();
+        if (!extra.isEmpty()) {
+            flags.addAll(List.of(extra.split("\\s+")));
+        }
+        return flags;
+    }
+}

@@ -1,0 +1,65 @@
+package io.muster.cli.local;
+
+import io.muster.cli.CommandFailure;
+import io.muster.cli.Json;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/**
+ * What a local cluster's folder remembers between commands.
+ *
+ * @param cpus lists of CPUs for taskset, which the nodes take in turn; empty if they are not pinned
+ * @param nodeFlags more flags for every {@code muster node}
+ */
+record Layout(String clusterId, int port, int nodes, List<String> cpus, List<String> nodeFlags) {
+    private static final String FILE = "cluster.json";
+
+    Layout {
+        if (nodes < 1 || nodes > LocalCluster.MAX_NODES) {
+            throw CommandFailure.wrongUsage(
+                    "a local cluster has 1 to " + LocalCluster.MAX_NODES + " nodes, not " + nodes);
+        }
+        if (port < 1 || port > Address.MAX_PORT - nodes + 1) {
+            throw CommandFailure.wrongUsage(
+                    nodes + " ports from " + port + " do not fit between 1 and " + Address.MAX_PORT);
+        }
+        for (String list : cpus) {
+            if (!list.matches("\\d+(-\\d+)?(,\\d+(-\\d+)?)*")) {
+                throw CommandFailure.wrongUsage("'" + list + "' is not a list of CPUs such as 0-3 or 0,2");
+            }
+        }
+    }
+
+    static boolean existsIn(Path directory) {
+        return Files.exists(directory.resolve(FILE));
+    }
+
+    static Layout readFrom(Path directory) throws IOException {
+        if (!existsIn(directory)) {
+            throw CommandFailure.refused(
+                    "there is no cluster in " + directory + ": create one with `muster local start`");
+        }
+        return Json.read(directory.resolve(FILE), Layout.class);
+    }
+
+    void writeTo(Path directory) throws IOException {
+        Path draft = Files.writeString(directory.resolve(FILE + ".new"), Json.line(this) + "\n");
+        Files.move(draft, directory.resolve(FILE), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    Layout withNodes(int count) {
+        return new Layout(clusterId, port, count, cpus, nodeFlags);
+    }
+
+    Layout withCpus(List<String> lists) {
+        return new Layout(clusterId, port, nodes, lists, nodeFlags);
+    }
+
+    Address addressOf(int index) {
+        return new Address("127.0.0.1", port + index);
+    }
+}

@@ -1,0 +1,248 @@
+package io.muster.cli.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.muster.cli.CommandFailure;
+import io.muster.cli.MusterCommand;
+import io.muster.client.Muster;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster of separate processes on this machine, kept in one folder. The nodes outlive this process unless it
+ * {@linkplain #close closes} the cluster. Failures that the user can act on are thrown as {@link CommandFailure}.
+ */
+public final class LocalCluster implements AutoCloseable {
+    public static final int MAX_NODES = 48;
+
+    /** Below the ports that the kernel gives to outgoing connections. */
+    private static final int FIRST_SPARE_PORT = 20_000;
+
+    private static final int LAST_SPARE_PORT = 30_000;
+    private static final Duration SERVING_LIMIT = Duration.ofMinutes(3);
+
+    private final Path directory;
+    private volatile Layout layout;
+
+    private LocalCluster(Path directory, Layout layout) {
+        this.directory = directory;
+        this.layout = layout;
+    }
+
+    public static boolean existsIn(Path directory) {
+        return Layout.existsIn(directory);
+    }
+
+    /** Creates and starts a cluster on ports that are free, and returns once it serves. */
+    public static LocalCluster create(Path directory, int nodes) throws IOException {
+        return create(directory, nodes, freePorts(), List.of(), List.of());
+    }
+
+    /**
+     * Creates and starts a cluster, and returns once it serves. If that fails, no node is left running.
+     *
+     * @param cpus lists of CPUs such as {@code 0-3}, which the nodes take in turn; empty for no pinning
+     * @param nodeFlags more flags for every {@code muster node}, such as {@code --repair-after=5s}
+     */
+    public static LocalCluster create(Path directory, int nodes, int port, List<String> cpus, List<String> nodeFlags)
+            throws IOException {
+        String id = "local-"
+                + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
+        Layout layout = new Layout(id, port, nodes, cpus, nodeFlags);
+        LocalCluster cluster =
+                new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
+        cluster.found();
+        try {
+            cluster.startAll();
+            cluster.awaitServing();
+        } catch (IOException | RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+        return cluster;
+    }
+
+    /** An existing cluster, whose nodes may be up or down. */
+    public static LocalCluster open(Path directory) throws IOException {
+        Layout layout = Layout.readFrom(directory);
+        return new LocalCluster(directory.toRealPath(), layout);
+    }
+
+    /** The first of {@link #MAX_NODES} consecutive ports that are free just now. */
+    public static int freePorts() {
+        return ThreadLocalRandom.current()
+                .ints(100, FIRST_SPARE_PORT, LAST_SPARE_PORT)
+                .filter(first -> IntStream.range(first, first + MAX_NODES).allMatch(LocalCluster::isFree))
+                .findFirst()
+                .orElseThrow(() -> CommandFailure.refused("found no free ports"));
+    }
+
+    public String clusterId() {
+        return layout.clusterId();
+    }
+
+    public int size() {
+        return layout.nodes();
+    }
+
+    public NodeProcess node(int index) {
+        if (index < 0 || index >= size()) {
+            throw CommandFailure.wrongUsage(
+                    "there is no node " + index + ": this cluster has nodes 0 to " + (size() - 1));
+        }
+        return new NodeProcess(index, directory, layout.addressOf(index));
+    }
+
+    /** The node that listens at an address, such as a group's primary. */
+    public NodeProcess nodeAt(String address) {
+        return node(Address.parse(address).port() - layout.port());
+    }
+
+    public List<NodeProcess> nodes() {
+        return IntStream.range(0, size()).mapToObj(this::node).toList();
+    }
+
+    public List<String> addresses() {
+        return nodes().stream().map(NodeProcess::address).toList();
+    }
+
+    public Muster.Builder client() {
+        return Muster.builder().addresses(addresses());
+    }
+
+    /** Starts the node if it is down, and returns once it listens. One whose data was wiped joins again. */
+    public void start(int index) throws IOException {
+        start(List.of(node(index)));
+    }
+
+    /** Starts the nodes that are down, and returns once they listen. */
+    public void startAll() throws IOException {
+        start(nodes());
+    }
+
+    /** Starts more nodes, and returns once they are members. */
+    public synchronized void add(int count) throws IOException {
+        List<NodeProcess> added;
+        try (FileChannel _ = lock()) {
+            Layout before = Layout.readFrom(directory);
+            LocalCluster grown = new LocalCluster(directory, before.withNodes(before.nodes() + count));
+            added = grown.nodes().subList(before.nodes(), grown.size());
+            added.forEach(NodeProcess::checkPortFree);
+            if (nodes().stream().noneMatch(NodeProcess::isRunning)) {
+                throw CommandFailure.refused("the cluster is down: start it before adding nodes");
+            }
+            save(grown.layout);
+        }
+        start(added);
+        for (NodeProcess node : added) {
+            client().addresses(node.address())
+                    .pinned()
+                    .deadline(SERVING_LIMIT)
+                    .connect()
+                    .close();
+        }
+    }
+
+    /** Waits until every group has a primary and all its replicas have caught up. */
+    public void awaitServing() {
+        try (Muster muster = client().deadline(SERVING_LIMIT).build()) {
+            muster.namespaces().list();
+        }
+    }
+
+    /** Stops every node with SIGTERM, and waits until they have gone. */
+    public void stop() {
+        Map<NodeProcess, ProcessHandle> running = new LinkedHashMap<>();
+        nodes().forEach(node -> node.process().ifPresent(process -> running.put(node, process)));
+        running.values().forEach(ProcessHandle::destroy);
+        running.forEach(NodeProcess::awaitExit);
+    }
+
+    /** Kills every node. Nothing that was acknowledged is lost, and the folder stays. */
+    @Override
+    public void close() {
+        nodes().forEach(NodeProcess::kill);
+    }
+
+    int port() {
+        return layout.port();
+    }
+
+    /** Applies to nodes that start from now on. */
+    synchronized void pinTo(List<String> cpus) throws IOException {
+        try (FileChannel _ = lock()) {
+            save(Layout.readFrom(directory).withCpus(cpus));
+        }
+    }
+
+    private void found() throws IOException {
+        try (FileChannel _ = lock()) {
+            if (existsIn(directory) || nodes().stream().anyMatch(node -> Files.exists(node.data()))) {
+                throw CommandFailure.refused(directory + " already holds a cluster's data");
+            }
+            nodes().forEach(NodeProcess::checkPortFree);
+            for (NodeProcess node : nodes()) {
+                MusterCommand.commandLine()
+                        .execute(
+                                "init",
+                                "--data=" + node.data(),
+                                "--cluster-id=" + clusterId(),
+                                "--members=" + String.join(",", addresses()),
+                                "--address=" + node.address());
+            }
+            save(layout);
+        }
+    }
+
+    private void start(List<NodeProcess> wanted) throws IOException {
+        Map<NodeProcess, Process> launched = new LinkedHashMap<>();
+        synchronized (this) {
+            try (FileChannel _ = lock()) {
+                List<NodeProcess> down =
+                        wanted.stream().filter(node -> !node.isRunning()).toList();
+                down.forEach(NodeProcess::checkPortFree);
+                for (NodeProcess node : down) {
+                    List<String> others = addresses().stream()
+                            .filter(other -> !other.equals(node.address()))
+                            .toList();
+                    launched.put(node, node.launch(layout, others));
+                }
+            }
+        }
+        for (Map.Entry<NodeProcess, Process> each : launched.entrySet()) {
+            each.getKey().awaitListening(each.getValue());
+        }
+    }
+
+    private void save(Layout changed) throws IOException {
+        changed.writeTo(directory);
+        layout = changed;
+    }
+
+    /** Keeps other commands out of the folder until it is closed. */
+    private FileChannel lock() throws IOException {
+        FileChannel file = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+        file.lock();
+        return file;
+    }
+
+    private static boolean isFree(int port) {
+        try {
+            new Address("127.0.0.1", port).checkFree();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package io.muster.cli.local;
+
+import io.muster.cli.CommandFailure;
+import io.muster.cli.MusterCommand;
+import io.muster.cli.Patience;
+import io.muster.server.net.Address;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One node of a local cluster: its folder, its address, and its process if it has one. */
+public final class NodeProcess {
+    private static final Duration POLL = Duration.ofMillis(10);
+    private static final Duration START_LIMIT = Duration.ofMinutes(5);
+    private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
+
+    private final int index;
+    private final Path folder;
+    private final Address address;
+
+    NodeProcess(int index, Path clusterFolder, Address address) {
+        this.index = index;
+        folder = clusterFolder.resolve("node-" + index);
+        this.address = address;
+    }
+
+    public int index() {
+        return index;
+    }
+
+    public String address() {
+        return address.toString();
+    }
+
+    public Path data() {
+        return folder.resolve("data");
+    }
+
+    public Path log() {
+        return folder.resolve("log");
+    }
+
+    /** The node's process. A pid that has since gone to another process does not count. */
+    public Optional<ProcessHandle> process() {
+        try {
+            return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
+                    .filter(this::isThisNode);
+        } catch (NoSuchFileException | NumberFormatException _) {
+            return Optional.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public boolean isRunning() {
+        return process().isPresent();
+    }
+
+    /** Throws if the node is down. */
+    public long pid() {
+        return process()
+                .orElseThrow(() -> CommandFailure.refused("node " + index + " is not running"))
+                .pid();
+    }
+
+    /** Sends SIGKILL, and waits until the process has gone. */
+    public void kill() {
+        process().ifPresent(process -> {
+            process.destroyForcibly();
+            awaitExit(process);
+        });
+    }
+
+    /** Sends SIGTERM, so that the node hands over its primaries, and waits until the process has gone. */
+    public void stop() {
+        process().ifPresent(process -> {
+            process.destroy();
+            awaitExit(process);
+        });
+    }
+
+    void awaitExit(ProcessHandle process) {
+        // A process that nobody has reaped yet counts as alive, but has lost its command line and then its sockets.
+        if (!Patience.await(EXIT_LIMIT, POLL, () -> !process.isAlive() || (!isThisNode(process) && !isListening()))) {
+            if (!isThisNode(process)) {
+                return;
+            }
+            process.destroyForcibly();
+            process.onExit().join();
+        }
+    }
+
+    void checkPortFree() {
+        try {
+            address.checkFree();
+        } catch (IOException e) {
+            throw CommandFailure.refused("node " + index + " cannot listen on " + address + ": " + e.getMessage());
+        }
+    }
+
+    Process launch(Layout layout, List<String> join) throws IOException {
+        Files.createDirectories(folder);
+        List<String> command = new ArrayList<>();
+        // In a session of its own, the node outlives the command's terminal and its Ctrl-C.
+        Stream.of("/usr/bin/setsid", "/bin/setsid")
+                .filter(path -> new File(path).canExecute())
+                .limit(1)
+                .forEach(command::add);
+        if (!layout.cpus().isEmpty()) {
+            command.addAll(List.of(
+                    "taskset", "-c", layout.cpus().get(index % layout.cpus().size())));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(JvmFlags.forOneOf(layout.nodes(), !layout.cpus().isEmpty()));
+        command.addAll(List.of(MusterCommand.class.getName(), "node", dataFlag(), "--listen=" + address));
+        command.add("--cluster-id=" + layout.clusterId());
+        if (!join.isEmpty()) {
+            command.add("--join=" + String.join(",", join));
+        }
+        command.addAll(layout.nodeFlags());
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log().toFile()));
+        builder.environment().put("CLASSPATH", classPath());
+        Process process = builder.start();
+        process.getOutputStream().close();
+        Files.writeString(pidFile(), process.pid() + "\n");
+        return process;
+    }
+
+    /** A node that was drained out of the cluster exits with status 0, which is no failure. */
+    void awaitListening(Process process) throws IOException {
+        if (!Patience.await(START_LIMIT, POLL, () -> !process.isAlive() || isListening())) {
+            throw CommandFailure.noAnswer("node " + index + " is still not listening; see " + log());
+        }
+        if (!process.isAlive() && process.exitValue() != 0) {
+            try (Stream<String> lines = Files.lines(log(), StandardCharsets.ISO_8859_1)) {
+                String last = lines.reduce("", (_, next) -> next).replaceFirst("^muster: ", "");
+                throw CommandFailure.refused("node " + index + " did not start: " + last + " (see " + log() + ")");
+            }
+        }
+    }
+
+    private boolean isListening() {
+        try (Socket _ = new Socket(address.host(), address.port())) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private boolean isThisNode(ProcessHandle process) {
+        return process.info().commandLine().orElse("").contains(" node " + dataFlag() + " --listen=");
+    }
+
+    private String dataFlag() {
+        return "--data=" + data();
+    }
+
+    private Path pidFile() {
+        return folder.resolve("pid");
+    }
+
+    private static String classPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+}

@@ -1,0 +1,49 @@
+package io.muster.server.net;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A host and a port, written {@code HOST:PORT} or {@code [IPV6]:PORT}. */
+public record Address(String host, int port) {
+    public static final int MAX_PORT = 65_535;
+
+    private static final Pattern FORM = Pattern.compile("([\\w.-]{1,253}|\\[[\\w:.%]{2,64}]):(\\d{1,5})");
+
+    public Address {
+        if (port < 1 || port > MAX_PORT) {
+            throw new IllegalArgumentException("port " + port + " is not between 1 and " + MAX_PORT);
+        }
+    }
+
+    public static Address parse(String text) {
+        Matcher parts = FORM.matcher(text);
+        if (!parts.matches()) {
+            throw new IllegalArgumentException("'" + text + "' is not an address of the form HOST:PORT");
+        }
+        return new Address(parts.group(1), Integer.parseInt(parts.group(2)));
+    }
+
+    public Address withPort(int other) {
+        return new Address(host, other);
+    }
+
+    /** Looks the host up, which may block. */
+    public InetSocketAddress resolve() {
+        return new InetSocketAddress(host, port);
+    }
+
+    /** Throws if this machine could not listen here just now. */
+    public void checkFree() throws IOException {
+        try (ServerSocket probe = new ServerSocket()) {
+            probe.bind(resolve());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}

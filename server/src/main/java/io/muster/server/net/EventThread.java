@@ -1,0 +1,77 @@
+package io.muster.server.net;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A thread that handles all ready sockets and waiting tasks, and then gives each of its tenants one turn. So batches
+ * grow with load, and an idle thread sleeps. Whatever is thrown on it halts the process.
+ */
+public final class EventThread implements Executor {
+    private static final long DO_NOT_WAIT = -1;
+    private static final long WAIT_FOR_WORK = 0;
+
+    /** A stream of tasks keeps sockets and turns waiting no longer than this. */
+    private static final long TASK_BUDGET_NANOS = MILLISECONDS.toNanos(20);
+
+    private final Thread thread;
+    private final ManualIoEventLoop loop;
+    private final List<BooleanSupplier> turns = new ArrayList<>();
+
+    public EventThread(String name, Transport transport) {
+        thread = new FastThreadLocalThread(Fatal.guard(this::run), name);
+        thread.setDaemon(true);
+        loop = new ManualIoEventLoop(thread, transport.handlers());
+    }
+
+    /** Adds a tenant, whose turn returns whether it wants another at once. Call it before the start or in a task. */
+    public void afterEachBatch(BooleanSupplier turn) {
+        turns.add(turn);
+    }
+
+    /** Tasks given earlier wait for this. */
+    public void start() {
+        thread.start();
+    }
+
+    public EventLoop loop() {
+        return loop;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(Fatal.guard(task));
+    }
+
+    public Future<?> after(long delayMillis, Runnable task) {
+        return loop.schedule(Fatal.guard(task), delayMillis, MILLISECONDS);
+    }
+
+    public void every(long periodMillis, Runnable task) {
+        loop.scheduleWithFixedDelay(Fatal.guard(task), periodMillis, periodMillis, MILLISECONDS);
+    }
+
+    /** Closes the thread's sockets and waits for it to end. */
+    public void stop() {
+        loop.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+    }
+
+    private void run() {
+        boolean again = true;
+        while (!loop.isTerminated()) {
+            loop.run(again ? DO_NOT_WAIT : WAIT_FOR_WORK, TASK_BUDGET_NANOS);
+            again = false;
+            for (int i = 0; i < turns.size() && !loop.isShuttingDown(); i++) {
+                again |= turns.get(i).getAsBoolean();
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.muster.server.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a socket's bytes into frames, each preceded by its 32-bit length. Every byte is copied once, into an array that
+ * the subclass chooses. If the subclass replaces itself in the pipeline, its successor gets the rest of the bytes.
+ */
+public abstract class FrameReader extends ChannelInboundHandlerAdapter {
+    /** Closing with unread input resets the connection, and the other side may then never see our last words. */
+    private static final int LINGER_SECONDS = 2;
+
+    private final Channel channel;
+    private final int maxFrameBytes;
+    private final ArrayDeque<ByteBuf> heldBack = new ArrayDeque<>(0);
+    private int length;
+    private int lengthBytesRead;
+    private byte @Nullable [] frame;
+    private int filled;
+    private boolean ending;
+
+    protected FrameReader(Channel channel, int maxFrameBytes) {
+        this.channel = channel;
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    /**
+     * An array of at least this length for the next frame, or null to hold the input back until {@link #resume}.
+     *
+     * @param arrived whether all its bytes are here, so that {@link #onFrame} follows at once
+     */
+    protected byte @Nullable [] arrayFor(int frameLength, boolean arrived) {
+        return new byte[frameLength];
+    }
+
+    protected abstract void onFrame(byte[] bytes, int frameLength);
+
+    protected abstract void onOversizeFrame(long frameLength);
+
+    protected abstract void onClosed();
+
+    public final Channel channel() {
+        return channel;
+    }
+
+    /** How much of the current frame has come. */
+    protected final int filled() {
+        return filled;
+    }
+
+    protected final boolean isEnding() {
+        return ending;
+    }
+
+    /** Tells the other side why, and closes. */
+    public final void refuse(Status status, String reason) {
+        ByteWriter goodbye = new ByteWriter();
+        int begun = Frames.begin(goodbye, Frames.GOODBYE);
+        goodbye.raw(status.result(reason)).endSection(begun);
+        channel.write(Unpooled.wrappedBuffer(goodbye.toArray()));
+        end();
+    }
+
+    /** Ignores all further input, and closes once what was written has gone out. */
+    public final void end() {
+        if (ending) {
+            return;
+        }
+        ending = true;
+        channel.config().setAutoRead(true);
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> ((SocketChannel) channel).shutdownOutput());
+        Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LINGER_SECONDS, SECONDS);
+        channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    }
+
+    /** Goes on with the input that was held back. */
+    protected final void resume() {
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        while (!heldBack.isEmpty() && consume(context, heldBack.peek())) {
+            heldBack.remove();
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf in = (ByteBuf) message;
+        if (!heldBack.isEmpty() || !consume(context, in)) {
+            // A copy, since the buffer that was read into is large however little it holds.
+            heldBack.add(Unpooled.copiedBuffer(in));
+            in.release();
+        }
+    }
+
+    /** Returns false, and keeps the buffer, if some of it has to wait. */
+    private boolean consume(ChannelHandlerContext context, ByteBuf in) {
+        while (!ending && readLength(in)) {
+            if (length < 0 || length > maxFrameBytes) {
+                onOversizeFrame(Integer.toUnsignedLong(length));
+                break;
+            }
+            byte[] target = frame != null ? frame : arrayFor(length, in.readableBytes() >= length);
+            if (target == null) {
+                return false;
+            }
+            int count = Math.min(length - filled, in.readableBytes());
+            in.readBytes(target, filled, count);
+            filled += count;
+            if (filled < length) {
+                frame = target;
+                break;
+            }
+            deliver(target);
+            if (context.isRemoved()) {
+                context.fireChannelRead(in);
+                return true;
+            }
+        }
+        in.release();
+        return true;
+    }
+
+    private boolean readLength(ByteBuf in) {
+        if (lengthBytesRead == 0 && in.readableBytes() >= Integer.BYTES) {
+            length = in.readIntLE();
+            lengthBytesRead = Integer.BYTES;
+        }
+        while (lengthBytesRead < Integer.BYTES && in.isReadable()) {
+            length |= in.readUnsignedByte() << (Byte.SIZE * lengthBytesRead++);
+        }
+        return lengthBytesRead == Integer.BYTES;
+    }
+
+    private void deliver(byte[] whole) {
+        int wholeLength = length;
+        frame = null;
+        length = 0;
+        lengthBytesRead = 0;
+        filled = 0;
+        onFrame(whole, wholeLength);
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        ending = true;
+        frame = null;
+        heldBack.forEach(ByteBuf::release);
+        heldBack.clear();
+        onClosed();
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            context.close();
+        } else {
+            Fatal.halt(cause);
+        }
+    }
+}

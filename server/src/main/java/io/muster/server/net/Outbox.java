@@ -1,0 +1,49 @@
+package io.muster.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+
+/** Bytes on their way to one socket, gathered so that a turn costs one write. Owned by the socket's thread. */
+public final class Outbox {
+    /** Large sends are cut up, so that their memory comes from the pool and goes back as the socket drains. */
+    private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+    private static final int MIN_CHUNK_BYTES = 256;
+
+    private final ArrayDeque<ByteBuf> chunks = new ArrayDeque<>(2);
+    private long bytes;
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public void add(byte[] source, int length) {
+        for (int at = 0; at < length; ) {
+            ByteBuf last = chunks.peekLast();
+            if (last == null || !last.isWritable()) {
+                long wanted = Math.max(length - at, bytes + at);
+                last = Transport.BUFFERS.directBuffer(Math.clamp(wanted, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+                chunks.add(last);
+            }
+            int count = Math.min(length - at, last.writableBytes());
+            last.writeBytes(source, at, count);
+            at += count;
+        }
+        bytes += length;
+    }
+
+    public void flushTo(Channel channel) {
+        bytes = 0;
+        for (ByteBuf chunk = chunks.poll(); chunk != null; chunk = chunks.poll()) {
+            channel.write(chunk, channel.voidPromise());
+        }
+        channel.flush();
+    }
+
+    public void discard() {
+        chunks.forEach(ByteBuf::release);
+        chunks.clear();
+        bytes = 0;
+    }
+}

@@ -1,0 +1,39 @@
+package io.muster.server.peer;
+
+import io.muster.server.net.FrameReader;
+import io.netty.channel.Channel;
+import io.netty.channel.FixedRecvByteBufAllocator;
+
+/** A greeted connection to a peer, which hands its packets to its link. Owned by the node thread. */
+final class LinkSocket extends FrameReader {
+    private static final int MAX_PACKET_BYTES = 64 << 20;
+    private static final int READ_BYTES = 256 << 10;
+
+    private final Link link;
+
+    LinkSocket(Channel channel, Link link) {
+        super(channel, MAX_PACKET_BYTES);
+        this.link = link;
+        channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(16));
+    }
+
+    @Override
+    protected void onFrame(byte[] packet, int length) {
+        if (length == 0) {
+            link.retired(this);
+        } else {
+            link.received(this, packet);
+        }
+    }
+
+    @Override
+    protected void onOversizeFrame(long length) {
+        end();
+        link.closed(this);
+    }
+
+    @Override
+    protected void onClosed() {
+        link.closed(this);
+    }
+}

@@ -1,0 +1,106 @@
+package io.muster.server.peer;
+
+import io.muster.node.Lane;
+import io.muster.server.net.Address;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Another node: where it listens, and the links to it. Owned by the node thread. */
+final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
+    private final PeerNetwork network;
+    private final int id;
+    private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
+    private @Nullable String mapped;
+
+    /** A node that comes back at a new address tells its peers before the map can. */
+    private @Nullable Address announced;
+
+    private boolean troubled;
+    private @Nullable String lastRefusal;
+    private boolean reportPending;
+
+    Peer(PeerNetwork network, int id) {
+        this.network = network;
+        this.id = id;
+    }
+
+    int id() {
+        return id;
+    }
+
+    Link link(Lane lane) {
+        Link link = links.get(lane);
+        if (link == null) {
+            link = new Link(network, this, lane);
+            links.put(lane, link);
+        }
+        return link;
+    }
+
+    void mapSays(@Nullable String address) {
+        if (address != null && !address.equals(mapped)) {
+            if (mapped != null) {
+                announced = null; // The map has changed since, so it is the newer word.
+            }
+            mapped = address;
+        }
+    }
+
+    void announced(Address address) {
+        announced = address;
+    }
+
+    @Nullable
+    String address() {
+        return announced != null ? announced.toString() : mapped;
+    }
+
+    void reset() {
+        links.values().forEach(Link::reset);
+    }
+
+    void retireIdleLinks() {
+        links.values().forEach(Link::retireIfIdle);
+    }
+
+    void linkOpened() {
+        if (troubled) {
+            LOG.info("Reached node {} at {}", id, address());
+        }
+        troubled = false;
+        lastRefusal = null;
+    }
+
+    void refusedUs(String reason) {
+        if (!reason.equals(lastRefusal)) {
+            LOG.warn("The link to node {} was refused: {}", id, reason.replaceAll("\\p{Cntrl}", "?"));
+        }
+        lastRefusal = reason;
+    }
+
+    void dialFailed() {
+        if (mapped != null) {
+            announced = null; // If it was right after all, the peer will dial us and say so again.
+        }
+    }
+
+    /** The node is told in a task of its own, as this may be called from inside a send. */
+    void linkBroke(String cause) {
+        if (!troubled) {
+            LOG.info("No link to node {} at {}: {}", id, address(), cause);
+        }
+        troubled = true;
+        if (!reportPending) {
+            reportPending = true;
+            network.thread().execute(() -> {
+                reportPending = false;
+                network.receiver().linkClosed(id);
+            });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.muster.server.peer;
+
+import io.muster.node.Lane;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import io.muster.server.net.Address;
+
+/**
+ * The first frame each way on a link between nodes. Packets follow only after the answer, each as a 32-bit length and
+ * its bytes. A packet of no bytes says that the sender is closing an idle link.
+ *
+ * @param address where the sender listens
+ */
+public record PeerHello(String clusterId, int from, int to, Lane lane, Address address) {
+    private static final int VERSION = 1;
+
+    /** Reads a frame whose type is {@link Frames#PEER_HELLO}. */
+    public static PeerHello decode(byte[] frame, int length) {
+        ByteReader in = new ByteReader(frame, 0, length);
+        if (in.u8() != Frames.PEER_HELLO || in.i32() != Frames.MAGIC) {
+            throw new MalformedException("this is not Muster's protocol");
+        }
+        long version = in.varint();
+        if (version != VERSION) {
+            throw new MalformedException("version " + VERSION + " is spoken between nodes here, not " + version);
+        }
+        Lane[] lanes = Lane.values();
+        try {
+            return new PeerHello(
+                    in.text(), in.natural(), in.natural(), lanes[in.upTo(lanes.length - 1)], Address.parse(in.text()));
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException("a node's address must be HOST:PORT");
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // The lanes' order is part of this format.
+    byte[] encode() {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, Frames.PEER_HELLO);
+        out.i32(Frames.MAGIC).varint(VERSION).text(clusterId).varint(from).varint(to);
+        out.varint(lane.ordinal()).text(address.toString()).endSection(begun);
+        return out.toArray();
+    }
+}
