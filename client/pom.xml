@@ -14,4 +14,61 @@
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-protocol</artifactId><version>${project.version}</version></dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <!-- What Maven hands to dependants, which get the protocol as a dependency. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration><outputDirectory>${project.build.directory}/maven</outputDirectory></configuration>
+      </plugin>
+      <plugin>
+        <!-- The jar for a plain class path, with the protocol inside. -->
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals><goal>shade</goal></goals>
+            <configuration>
+              <outputFile>${project.build.directory}/${project.build.finalName}.jar</outputFile>
+              <filters>
+                <filter>
+                  <artifact>io.muster:muster-protocol</artifact>
+                  <excludes><exclude>META-INF/**</exclude></excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+  <profiles>
+    <profile>
+      <id>release</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <configuration><outputDirectory>${project.build.directory}/maven</outputDirectory></configuration>
+            <executions>
+              <execution><goals><goal>jar-no-fork</goal></goals></execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <jarOutputDirectory>${project.build.directory}/maven</jarOutputDirectory>
+              <excludePackageNames>io.muster.client.engine:io.muster.client.net</excludePackageNames>
+              <doclint>all,-missing</doclint>
+            </configuration>
+            <executions>
+              <execution><goals><goal>jar</goal></goals></execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

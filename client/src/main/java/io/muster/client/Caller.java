@@ -37,9 +37,9 @@ record Caller(Engine engine, CallOptions options) {
 
     /** Blocks while the client's queue is full, if this thread may. */
     <T> CompletableFuture<T> submit(Request<T> request) {
-        CompletableFuture<?> admitted = engine.submit(request);
-        if (admitted != null) {
-            awaitOrGiveUp(admitted, request);
+        CompletableFuture<?> room = engine.submit(request);
+        if (room != null) {
+            awaitOrGiveUp(room, request);
         }
         return request;
     }

@@ -13,6 +13,9 @@ public final class Frames {
     /** The longest first frame, so that bytes of another protocol are refused at once. */
     public static final int MAX_HELLO_BYTES = 4096;
 
+    /** A welcome lists every other node, or this many drawn at random if there are more. */
+    public static final int WELCOME_SAMPLE = 16;
+
     /** Client, first: i32 magic, varint version, text token. */
     public static final int HELLO = 1;
 

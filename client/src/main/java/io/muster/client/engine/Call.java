@@ -1,3 +1,113 @@
 package io.muster.client.engine;
 
-final class Call {}
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.LittleEndian;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A call as the cluster knows it. It can outlive the request that began it, and be taken up by another. */
+final class Call {
+    private static final int BOOKKEEPING_BYTES = 256;
+
+    /** Who the cluster is told is calling. */
+    enum Identity {
+        NONE,
+        GENERATED,
+        PROGRAM_ORDER,
+        EXPLICIT
+    }
+
+    /** Where the latest copy is. */
+    enum Stage {
+        QUEUED,
+        SENT,
+        BACKING_OFF,
+        OVER
+    }
+
+    final Identity identity;
+    final Request.Kind kind;
+    final byte[] operation;
+    final boolean system;
+    private final byte @Nullable [] step;
+
+    /** Null for a wait whose caller gave up. */
+    @Nullable
+    Request<?> request;
+
+    Stage stage = Stage.OVER;
+    long requestId;
+    long waitLimitAt = NEVER;
+    long resendAt;
+    int timesTurnedBack;
+
+    /** Whether a copy before the latest may have reached its group. */
+    boolean retry;
+
+    @Nullable
+    GeneratedId id;
+
+    long sequence;
+    private long stamp;
+
+    Call(Identity identity, Request<?> request) {
+        this.identity = identity;
+        kind = request.kind;
+        operation = request.operation;
+        system = request.system;
+        step = request.options.step();
+        sequence = request.options.sequence();
+    }
+
+    long weight() {
+        return operation.length + BOOKKEEPING_BYTES;
+    }
+
+    boolean mayHaveHappened() {
+        return retry || stage == Stage.SENT;
+    }
+
+    /** A stamp may change only while no copy can have got through, or a forgotten call could run again. */
+    boolean needsStamp() {
+        return identity == Identity.GENERATED && !retry;
+    }
+
+    void stamp(GeneratedId current, long clusterTime) {
+        if (id == null) {
+            id = current;
+            sequence = current.take();
+        }
+        stamp = clusterTime;
+    }
+
+    byte[] frame(ByteWriter scratch, long namespace, ProgramOrder program, long now) {
+        scratch.clear();
+        Frames.begin(scratch, Frames.CALL);
+        writeHeader(scratch.varint(requestId), system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
+        byte[] frame = Arrays.copyOf(scratch.array(), scratch.size() + operation.length);
+        System.arraycopy(operation, 0, frame, scratch.size(), operation.length);
+        LittleEndian.putInt(frame, 0, frame.length - Integer.BYTES);
+        return frame;
+    }
+
+    private void writeHeader(ByteWriter out, long namespace, ProgramOrder program, long now) {
+        int flags = retry ? CallHeader.RETRY : 0;
+        long limit =
+                waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
+        if (identity == Identity.NONE) {
+            CallHeader.unrecorded(out, flags, namespace);
+        } else if (id != null) {
+            CallHeader.generated(out, flags, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
+        } else if (identity == Identity.EXPLICIT && step != null) {
+            CallHeader.step(out, flags, namespace, limit, program.name(), step);
+        } else {
+            long floor = identity == Identity.EXPLICIT ? 0 : program.floor();
+            CallHeader.named(out, flags, namespace, limit, program.name(), sequence, floor);
+        }
+    }
+}

@@ -1,39 +1,258 @@
 package io.muster.client.engine;
 
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Namespace;
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Status;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Not written yet: only the signatures that the API compiles against. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * One client. Every request, tick and event of a link is a turn under this object's lock, which ends by sending what
+ * can be sent. Futures are completed after the lock has been released. Nothing here blocks.
+ */
 public final class Engine {
-    public Engine(Settings settings, Environment environment) {}
+    /** Cluster time that is older than this is refreshed before it stamps a call. */
+    private static final long STAMP_LIFE = 5 * SECONDS;
 
+    /** A tick that is later than this means that the process was paused. */
+    private static final long LATE = 50 * MILLIS;
+
+    private static final long MAX_RESULTS_HELD_UP = 1 << 18;
+    private static final long UNKNOWN_NAMESPACE = -1;
+
+    private final Settings settings;
+    private final Environment environment;
+    private final Calls calls = new Calls();
+    private final Ledger ledger;
+    private final Home home;
+    private final ByteWriter scratch = new ByteWriter();
+    private final Runnable tick = () -> turn(this::tick);
+
+    private long namespace;
+    private @Nullable Call namespaceLookup;
+    private @Nullable Channel sendingOn;
+    private @Nullable CompletableFuture<?> room;
+    private @Nullable Result finalRefusal;
+    private long tickAt = NEVER;
+
+    /** One turn's input. */
+    interface Action {
+        void run(long now);
+    }
+
+    public Engine(Settings settings, Environment environment) {
+        this.settings = settings;
+        this.environment = environment;
+        ledger = new Ledger(settings, calls);
+        home = new Home(this, settings, environment);
+        Namespace given = settings.namespace();
+        if (given != null) {
+            namespace = given.generation();
+        } else if (settings.namespaceName() != null) {
+            namespace = UNKNOWN_NAMESPACE;
+        } else {
+            namespace = CallHeader.DEFAULT_NAMESPACE;
+        }
+    }
+
+    /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
     public @Nullable CompletableFuture<?> submit(Request<?> request) {
-        throw new UnsupportedOperationException();
+        turn(now -> admit(request, now));
+        return request.room == null ? null : CompletableFuture.anyOf(request.room, request);
     }
 
+    /** Fails the request as its deadline would, unless it already has an outcome. */
     public void giveUp(Request<?> request, String why) {
-        throw new UnsupportedOperationException();
+        turn(now -> ledger.fail(request, why));
     }
 
+    /** As {@link #giveUp}, but leaves the future to the caller. False if the request already has an outcome. */
     boolean withdraw(Request<?> request) {
-        throw new UnsupportedOperationException();
-    }
-
-    public boolean mayBlock() {
-        throw new UnsupportedOperationException();
-    }
-
-    public Optional<String> clusterId() {
-        throw new UnsupportedOperationException();
-    }
-
-    public Optional<String> node() {
-        throw new UnsupportedOperationException();
+        boolean[] withdrawn = {false};
+        turn(now -> withdrawn[0] = ledger.withdraw(request));
+        return withdrawn[0];
     }
 
     public void close() {
-        throw new UnsupportedOperationException();
+        turn(now -> {
+            finalRefusal = new Result(Status.NOT_SENT, null, "the client is closed");
+            ledger.failAll("the client was closed");
+            home.close();
+            environment.wakeAt(now, tick); // In place of a later tick, which would keep this client in memory.
+        });
+    }
+
+    public boolean mayBlock() {
+        return environment.mayBlock();
+    }
+
+    public synchronized Optional<String> clusterId() {
+        return Optional.ofNullable(home.clusterId());
+    }
+
+    public synchronized Optional<String> node() {
+        return Optional.ofNullable(home.current()).map(channel -> channel.address);
+    }
+
+    void turn(Action action) {
+        List<Request<?>> finished;
+        CompletableFuture<?> freed = null;
+        synchronized (this) {
+            long now = environment.nanoTime();
+            action.run(now);
+            if (finalRefusal == null) {
+                advance(now);
+            }
+            finished = ledger.takeFinished();
+            if (room != null && calls.bytes() <= settings.maxQueuedBytes()) {
+                freed = room;
+                room = null;
+            }
+        }
+        if (freed != null) {
+            freed.complete(null);
+        }
+        for (Request<?> request : finished) {
+            request.deliver();
+        }
+    }
+
+    void replied(long requestId, Result result, long now) {
+        Call call = calls.get(requestId);
+        if (call == null || call.stage != Call.Stage.SENT) {
+            return;
+        }
+        if (result.status().outcome() == Status.Outcome.SEND_AGAIN) {
+            call.retry |= result.status() != Status.NOT_SENT;
+            calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
+        } else if (call == namespaceLookup) {
+            foundNamespace(call, result);
+        } else {
+            ledger.answered(call, result);
+        }
+    }
+
+    /** Ends the client before it has sent any of its user's calls. */
+    void refuseAll(Status status, String message) {
+        finalRefusal = new Result(status, null, message);
+        ledger.refuseAll(status, message);
+        home.close();
+    }
+
+    private void admit(Request<?> request, long now) {
+        if (finalRefusal != null) {
+            request.failure = new DidNotHappenException(finalRefusal.status(), finalRefusal.message());
+        }
+        if (namespace == UNKNOWN_NAMESPACE && request.failure == null && namespaceLookup == null) {
+            namespaceLookup = lookUpNamespace();
+        }
+        long before = calls.bytes();
+        ledger.begin(request, now);
+        if (request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
+            return;
+        }
+        if (environment.mayBlock()) {
+            room = room == null ? new CompletableFuture<>() : room;
+            request.room = room;
+        } else if (before / 2 > settings.maxQueuedBytes()) { // Threads that can wait keep the first half full.
+            ledger.fail(request, before + " bytes of calls are unanswered, and this thread cannot wait for room");
+        }
+    }
+
+    private Call lookUpNamespace() {
+        Request<Object> find = new Request<>(
+                this,
+                CallOptions.DEFAULTS,
+                Kind.UNRECORDED,
+                found -> found,
+                "$namespaces",
+                "all",
+                "find",
+                settings.namespaceName());
+        Call call = new Call(Call.Identity.NONE, find);
+        calls.add(call);
+        return call;
+    }
+
+    private void foundNamespace(Call lookup, Result result) {
+        calls.remove(lookup);
+        if (result.value() instanceof Long generation) {
+            namespace = generation;
+        } else if (result.status() == Status.OK) {
+            refuseAll(Status.NO_NAMESPACE, "there is no namespace called " + settings.namespaceName());
+        } else {
+            refuseAll(result.status(), result.message());
+        }
+    }
+
+    private void tick(long now) {
+        if (now < tickAt || finalRefusal != null) {
+            return;
+        }
+        home.tick(now - tickAt > LATE, now);
+        tickAt = NEVER;
+        if (now >= calls.due()) {
+            for (Request<?> overdue : calls.review(now)) {
+                ledger.fail(overdue, "the deadline passed (" + home.describe() + ")");
+            }
+        }
+    }
+
+    private void advance(long now) {
+        long due = home.maintain(calls.size() > 0, now);
+        Channel channel = home.current();
+        if (channel != sendingOn) {
+            sendingOn = channel;
+            calls.sendAllAgain();
+        }
+        if (channel != null && channel.id != null) {
+            sendQueued(channel, channel.id, now);
+        }
+        due = Math.min(due, Math.min(home.silenceDue(), calls.due()));
+        if (due < tickAt) {
+            tickAt = due;
+            environment.wakeAt(due, tick);
+        }
+    }
+
+    private void sendQueued(Channel channel, GeneratedId id, long now) {
+        for (Call call = calls.nextToSend(); call != null && !channel.isCongested(); call = calls.nextToSend()) {
+            if (namespace == UNKNOWN_NAMESPACE && call != namespaceLookup) {
+                return;
+            }
+            Request<?> request = call.request;
+            if (call.kind == Kind.READY) {
+                ledger.answered(call, new Result(Status.OK, null, ""));
+            } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
+                String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
+                ledger.answered(call, new Result(Status.NO_NAMESPACE, null, message));
+            } else if (call.needsStamp() && now - channel.clusterTimeAt > STAMP_LIFE) {
+                // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
+                home.ping(channel, now);
+                return;
+            } else {
+                send(call, channel, id, now);
+            }
+        }
+    }
+
+    private void send(Call call, Channel channel, GeneratedId id, long now) {
+        if (call.needsStamp()) {
+            call.stamp(id, channel.clusterTime);
+            if (id.resultsHeldUp() > MAX_RESULTS_HELD_UP) {
+                home.renew(channel, now);
+            }
+        }
+        calls.sent();
+        channel.send(call.frame(scratch, namespace, ledger.program, now), calls.size() == 1);
     }
 }

@@ -1,6 +1,7 @@
 package io.muster.client.engine;
 
 import io.muster.client.DidNotHappenException;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.SparseDoubles;
@@ -34,6 +35,12 @@ final class Operations {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
         return out.toArray();
+    }
+
+    /** Such as "counter trees add". */
+    static String describe(byte[] operation) {
+        ByteReader in = new ByteReader(operation);
+        return in.text() + " " + in.text() + " " + in.text();
     }
 
     static byte[] name(String what, String name) {

@@ -67,7 +67,7 @@ public final class Request<T> extends CompletableFuture<T> {
     Call call;
 
     @Nullable
-    CompletableFuture<?> admitted;
+    CompletableFuture<?> room;
 
     long deadline;
 

@@ -31,6 +31,9 @@ public record Settings(
         if (clientName != null) {
             Operations.name("a client's name", clientName);
         }
+        if (namespaceName != null) {
+            Operations.name("a namespace's name", namespaceName);
+        }
         if (authToken.getBytes(StandardCharsets.UTF_8).length > MAX_TOKEN_BYTES) {
             throw new IllegalArgumentException("an auth token can have " + MAX_TOKEN_BYTES + " bytes at most");
         }

@@ -1,27 +1,45 @@
 package io.muster.client.engine;
 
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.SECONDS;
+
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
-/** The nodes that lately failed a client, so that others need not find out for themselves. Thread-safe. */
+/** Which nodes lately failed or answered a client, so that others need not find out for themselves. Thread-safe. */
 public final class Suspects {
-    private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private final Map<String, Reputation> byAddress = new ConcurrentHashMap<>();
 
-    private final Map<String, Long> suspectedAt = new ConcurrentHashMap<>();
+    /** What is known of one node. */
+    static final class Reputation {
+        private static final long AVOIDED_FOR = 5 * SECONDS;
+        private static final long LIVELY_FOR = 300 * MILLIS;
+        private static final long HEARD_PRECISION = 20 * MILLIS;
 
-    void add(String address, long now) {
-        if (suspectedAt.put(address, now) == null) {
-            suspectedAt.values().removeIf(since -> now - since > MEMORY_NANOS);
+        private volatile long avoidedUntil = Long.MIN_VALUE;
+        private volatile long livelyUntil = Long.MIN_VALUE;
+
+        void suspect(long now) {
+            avoidedUntil = now + AVOIDED_FOR;
+        }
+
+        void heard(long now) {
+            if (now + LIVELY_FOR - HEARD_PRECISION > livelyUntil) { // Keeps the I/O threads off one cache line.
+                livelyUntil = now + LIVELY_FOR;
+            }
+        }
+
+        long avoidedUntil() {
+            return avoidedUntil;
+        }
+
+        /** Whether it spoke to some client just now: if so, it is slow rather than gone. */
+        boolean isLively(long now) {
+            return now < livelyUntil;
         }
     }
 
-    void clear(String address) {
-        suspectedAt.remove(address);
-    }
-
-    boolean contains(String address, long now) {
-        Long since = suspectedAt.get(address);
-        return since != null && now - since <= MEMORY_NANOS;
+    Reputation of(String address) {
+        return byAddress.computeIfAbsent(address, unknown -> new Reputation());
     }
 }

@@ -2,32 +2,59 @@ package io.muster.client.net;
 
 import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
+import io.muster.client.engine.Suspects;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
-/** Not written yet. */
+/** Real time and sockets for one client, on one of the process's I/O threads. */
 public final class SocketEnvironment implements Environment {
-    public SocketEnvironment(List<String> addresses, @Nullable SSLContext tls) {}
+    private static final Suspects SUSPECTS = new Suspects();
+
+    private final @Nullable SSLContext tls;
+    private final RandomGenerator random =
+            new SplittableRandom(ThreadLocalRandom.current().nextLong());
+    private final Loop loop = Loop.next();
+    private final Alarms.Alarm alarm = new Alarms.Alarm();
+
+    /** Throws {@link IllegalArgumentException} if an address is not of the form HOST:PORT. */
+    public SocketEnvironment(List<String> addresses, @Nullable SSLContext tls) {
+        for (String address : addresses) {
+            Endpoint.parse(address);
+        }
+        this.tls = tls;
+    }
 
     @Override
     public long nanoTime() {
-        throw new UnsupportedOperationException();
+        return Loop.now();
     }
 
     @Override
     public RandomGenerator random() {
-        throw new UnsupportedOperationException();
+        return random;
     }
 
     @Override
     public Link open(String address, Link.Listener listener) {
-        throw new UnsupportedOperationException();
+        return SocketLink.open(address, tls, loop, listener);
     }
 
     @Override
     public void wakeAt(long nanos, Runnable tick) {
-        throw new UnsupportedOperationException();
+        loop.wakeAt(alarm, nanos, tick);
+    }
+
+    @Override
+    public Suspects suspects() {
+        return SUSPECTS;
+    }
+
+    @Override
+    public boolean mayBlock() {
+        return !(Thread.currentThread() instanceof Loop);
     }
 }

@@ -1,0 +1,162 @@
+package io.muster.client.engine;
+
+import io.muster.client.engine.Suspects.Reputation;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Limits;
+import io.muster.protocol.LittleEndian;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a node: cuts its bytes into frames, and takes each of its events into a turn of the engine. */
+final class Channel implements Link.Listener {
+    private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
+
+    final String address;
+    final Reputation reputation;
+    final long openedAt;
+    private final Engine engine;
+    private final Home home;
+    private final Link link;
+    private @Nullable ByteWriter partial;
+    private boolean open = true;
+    private boolean congested;
+
+    /** Set by the node's welcome. */
+    @Nullable
+    GeneratedId id;
+
+    long welcomedAt;
+    long clusterTime;
+    long clusterTimeAt;
+
+    Channel(String address, Reputation reputation, Engine engine, Home home, Environment environment, long now) {
+        this.address = address;
+        this.reputation = reputation;
+        this.engine = engine;
+        this.home = home;
+        openedAt = now;
+        link = environment.open(address, this);
+    }
+
+    boolean isCongested() {
+        return congested;
+    }
+
+    void send(byte[] frame, boolean alone) {
+        congested |= !link.send(frame, alone);
+    }
+
+    void hello(String authToken) {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, Frames.HELLO);
+        out.i32(Frames.MAGIC).varint(Frames.VERSION).text(authToken).endSection(begun);
+        send(out.toArray(), true);
+    }
+
+    void ping() {
+        send(new byte[] {1, 0, 0, 0, Frames.PING}, true);
+    }
+
+    void close() {
+        open = false;
+        partial = null;
+        link.close();
+    }
+
+    @Override
+    public void received(byte[] bytes, int offset, int length) {
+        whileOpen(now -> {
+            home.heard(this, now);
+            try {
+                assemble(bytes, offset, length, now);
+            } catch (MalformedException e) {
+                home.failed(this, "it does not speak Muster's protocol (" + e.getMessage() + ")", now);
+            }
+        });
+    }
+
+    @Override
+    public void progressed() {
+        whileOpen(now -> home.heard(this, now));
+    }
+
+    @Override
+    public void drained() {
+        whileOpen(now -> congested = false);
+    }
+
+    @Override
+    public void closed(String reason) {
+        whileOpen(now -> home.failed(this, reason, now));
+    }
+
+    @Override
+    public void rejected(String reason) {
+        whileOpen(now -> home.refused(this, Status.DENIED, reason, now));
+    }
+
+    private void whileOpen(Engine.Action action) {
+        engine.turn(now -> {
+            if (open) {
+                action.run(now);
+            }
+        });
+    }
+
+    private void assemble(byte[] bytes, int offset, int length, long now) {
+        ByteWriter held = partial;
+        ByteReader stream = held == null
+                ? new ByteReader(bytes, offset, length)
+                : new ByteReader(held.raw(bytes, offset, length).array(), 0, held.size());
+        while (open && hasWholeFrame(stream)) {
+            int size = stream.i32();
+            dispatch(new ByteReader(stream.array(), stream.skip(size), size), now);
+        }
+        if (!open || !stream.hasMore()) {
+            partial = null;
+        } else if (held == null || stream.position() > 0) {
+            partial = new ByteWriter().raw(stream.array(), stream.position(), stream.remaining());
+        }
+    }
+
+    private boolean hasWholeFrame(ByteReader stream) {
+        if (stream.remaining() < Integer.BYTES) {
+            return false;
+        }
+        int size = LittleEndian.getInt(stream.array(), stream.position());
+        if (size < 1 || size > (id == null ? MAX_FIRST_FRAME_BYTES : Limits.MAX_FRAME_BYTES)) {
+            throw new MalformedException("a frame claims " + size + " bytes");
+        }
+        return size <= stream.remaining() - Integer.BYTES;
+    }
+
+    private void dispatch(ByteReader frame, long now) {
+        int type = frame.u8();
+        if (type != Frames.GOODBYE && (type == Frames.WELCOME) != (id == null)) {
+            throw new MalformedException("a frame of type " + type + " is out of place");
+        }
+        switch (type) {
+            case Frames.WELCOME -> home.welcomed(this, Welcome.read(frame), now);
+            case Frames.REPLY -> {
+                long requestId = frame.varint();
+                setClusterTime(frame.varint(), now);
+                engine.replied(requestId, Result.read(frame), now);
+            }
+            case Frames.PONG -> setClusterTime(frame.varint(), now);
+            case Frames.MOVE_ON -> home.toldToMove(this, now);
+            case Frames.GOODBYE -> {
+                Result why = Result.read(frame);
+                home.refused(this, why.status(), why.message(), now);
+            }
+            default -> throw new MalformedException("unknown frame type " + type);
+        }
+    }
+
+    void setClusterTime(long time, long now) {
+        clusterTime = time;
+        clusterTimeAt = now;
+    }
+}

@@ -1,0 +1,275 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
+import io.muster.client.Namespace;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client connected to a node that answers. A doubtful connection is kept until a better one has been welcomed,
+ * and a slow attempt runs on beside the next, so that a wrong guess costs a handshake and never a place in a queue.
+ */
+final class Home {
+    private static final long HEDGE_AFTER = 400 * MILLIS;
+    private static final long ATTEMPT_LIMIT = 10 * SECONDS;
+    private static final long STABLE_AFTER = 1 * SECONDS;
+
+    /** How long a move that is not urgent waits for a moment when no call would have to be sent again. */
+    private static final long QUIET_MOVE_LIMIT = 200 * MILLIS;
+
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int IDLE_TRIES = 3;
+
+    private final Engine engine;
+    private final Environment environment;
+    private final String authToken;
+    private final Suspects suspects;
+    private final Addresses addresses;
+    private final Silence silence = new Silence();
+
+    /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
+    private final List<Channel> attempts = new ArrayList<>(1);
+
+    private @Nullable Channel current;
+    private @Nullable String clusterId;
+    private boolean everWelcomed;
+    private boolean toldToMove;
+    private int setbacks;
+    private long nextAttemptAt = Long.MIN_VALUE;
+    private String lastProblem = "no node has answered yet";
+
+    Home(Engine engine, Settings settings, Environment environment) {
+        this.engine = engine;
+        this.environment = environment;
+        authToken = settings.authToken();
+        suspects = environment.suspects();
+        addresses = new Addresses(settings, suspects, environment.random());
+        Namespace namespace = settings.namespace();
+        clusterId = namespace == null ? null : namespace.clusterId();
+    }
+
+    @Nullable
+    Channel current() {
+        return current;
+    }
+
+    @Nullable
+    String clusterId() {
+        return clusterId;
+    }
+
+    /** For the message of a call that went unanswered. */
+    String describe() {
+        return current == null
+                ? lastProblem
+                : (silence.isAlarmed() ? "silence from " : "connected to ") + current.address;
+    }
+
+    /** Runs at the end of every turn, and returns when it next needs one. */
+    long maintain(boolean busy, long now) {
+        long due = attempts.isEmpty() ? NEVER : reviewAttempts(busy, now);
+        if (busy ? needsNode() : toldToMove && setbacks <= IDLE_TRIES) {
+            if (now >= nextAttemptAt) {
+                attempt(now);
+                due = Math.min(due, now + ATTEMPT_LIMIT);
+            }
+            due = Math.min(due, nextAttemptAt);
+        }
+        if (busy && current != null) {
+            silence.expectAnswer(now);
+        }
+        return due;
+    }
+
+    long silenceDue() {
+        return silence.due();
+    }
+
+    void tick(boolean late, long now) {
+        if (late) {
+            silence.excuse(now);
+        }
+        if (current != null) {
+            boolean lenient = current.reputation.isLively(now) || !addresses.hasChoice();
+            silence.check(current, lenient, now);
+        }
+    }
+
+    void ping(Channel channel, long now) {
+        silence.ping(channel, now);
+    }
+
+    /** Moves to a new connection, for the sake of the new id that comes with it. */
+    void renew(Channel channel, long now) {
+        if (attempts.isEmpty() && now >= nextAttemptAt) {
+            open(channel.address, now);
+        }
+    }
+
+    void heard(Channel channel, long now) {
+        channel.reputation.heard(now);
+        if (channel == current) {
+            if (silence.isAlarmed() && !toldToMove) {
+                closeAttempts();
+            }
+            silence.broken(now);
+        }
+    }
+
+    void welcomed(Channel channel, Welcome welcome, long now) {
+        if (clusterId != null && !clusterId.equals(welcome.clusterId())) {
+            refused(
+                    channel,
+                    Status.NO_NAMESPACE,
+                    "it is in cluster " + welcome.clusterId() + ", not " + clusterId,
+                    now);
+            return;
+        }
+        clusterId = welcome.clusterId();
+        channel.id = welcome.id();
+        channel.welcomedAt = now;
+        channel.setClusterTime(welcome.clusterTime(), now);
+        addresses.learn(channel.address, welcome.others());
+        if (needsNode()) {
+            adopt(channel);
+        }
+        if (!everWelcomed) {
+            everWelcomed = true;
+            String fairer = addresses.spread(welcome.others(), now);
+            if (fairer != null) {
+                open(fairer, now);
+            }
+        }
+    }
+
+    void toldToMove(Channel channel, long now) {
+        if (channel != current) {
+            failed(channel, "it is stopping or cut off", now);
+        } else if (!toldToMove) {
+            toldToMove = true;
+            setBack(channel, now);
+        }
+    }
+
+    /** A refusal from the first node is the user's mistake, and final. Later it is that one node's. */
+    void refused(Channel channel, Status status, String message, long now) {
+        failed(channel, message, now);
+        if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
+            engine.refuseAll(status, lastProblem);
+        }
+    }
+
+    void failed(Channel channel, String reason, long now) {
+        lastProblem = channel.address + ": " + reason;
+        channel.close();
+        attempts.remove(channel);
+        if (channel == current) {
+            current = null;
+            silence.reset();
+        }
+        setBack(channel, now);
+    }
+
+    void close() {
+        closeAttempts();
+        if (current != null) {
+            current.close();
+            current = null;
+        }
+    }
+
+    private boolean needsNode() {
+        return current == null || toldToMove || silence.isAlarmed();
+    }
+
+    /** Connections that end as soon as they begin count as failures, so that they too are spaced out. */
+    private void setBack(Channel channel, long now) {
+        if (channel.id == null) {
+            addresses.couldNotReach(channel.address, now);
+        } else {
+            channel.reputation.suspect(now);
+            if (now - channel.welcomedAt >= STABLE_AFTER) {
+                setbacks = 0;
+            }
+        }
+        nextAttemptAt = now + Time.backoff(++setbacks, environment.random());
+    }
+
+    private long reviewAttempts(boolean busy, long now) {
+        long due = NEVER;
+        for (Channel attempt : List.copyOf(attempts)) {
+            if (attempt.id != null) {
+                if (!busy || needsNode() || now >= attempt.welcomedAt + QUIET_MOVE_LIMIT) {
+                    adopt(attempt);
+                    return NEVER;
+                }
+                due = Math.min(due, attempt.welcomedAt + QUIET_MOVE_LIMIT);
+            } else if (now >= attempt.openedAt + ATTEMPT_LIMIT) {
+                failed(attempt, "no welcome in time", now);
+            } else {
+                due = Math.min(due, attempt.openedAt + ATTEMPT_LIMIT);
+            }
+        }
+        return due;
+    }
+
+    private void adopt(Channel channel) {
+        attempts.remove(channel);
+        close();
+        current = channel;
+        toldToMove = false;
+        nextAttemptAt = Long.MIN_VALUE;
+        silence.reset();
+    }
+
+    private void attempt(long now) {
+        nextAttemptAt = now + HEDGE_AFTER;
+        List<String> inUse = new ArrayList<>();
+        for (Channel slow : attempts) {
+            if (slow.reputation.isLively(now) && now < slow.openedAt + Silence.LENIENCE * HEDGE_AFTER) {
+                return;
+            }
+            inUse.add(slow.address);
+        }
+        if (!attempts.isEmpty()) {
+            addresses.couldNotReach(inUse.get(inUse.size() - 1), now);
+        }
+        if (current != null) {
+            inUse.add(current.address);
+        }
+        String address = addresses.choose(inUse, now);
+        if (address == null && current != null && silence.isAlarmed() && !isAttempting(current.address)) {
+            address = current.address; // Perhaps only this connection is dead: a gateway may have dropped it.
+        }
+        if (address != null) {
+            open(address, now);
+        }
+    }
+
+    private boolean isAttempting(String address) {
+        return attempts.stream().anyMatch(attempt -> attempt.address.equals(address));
+    }
+
+    private void open(String address, long now) {
+        if (attempts.size() == MAX_ATTEMPTS) {
+            attempts.remove(0).close();
+        }
+        long hedge = HEDGE_AFTER << attempts.size();
+        nextAttemptAt = now + hedge + environment.random().nextLong(hedge / 4);
+        Channel channel = new Channel(address, suspects.of(address), engine, this, environment, now);
+        attempts.add(channel);
+        channel.hello(authToken);
+    }
+
+    private void closeAttempts() {
+        for (Channel attempt : attempts) {
+            attempt.close();
+        }
+        attempts.clear();
+    }
+}

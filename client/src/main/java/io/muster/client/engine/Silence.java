@@ -1,0 +1,99 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
+/** Decides when a quiet node is pinged, and when it has been quiet for too long. */
+final class Silence {
+    /** A node that is known to be alive, or has no stand-in, gets this many times the usual patience. */
+    static final int LENIENCE = 4;
+
+    private static final long PING_AFTER = 200 * MILLIS;
+    private static final long PATIENCE = 550 * MILLIS;
+    private static final long AFTER_OWN_PAUSE = 150 * MILLIS;
+    private static final long ALARM_FORGOTTEN_AFTER = 5 * SECONDS;
+    private static final int MAX_ALARMS = 5;
+    private static final int MAX_EXCUSES = 3;
+
+    private long since = NEVER;
+    private long alarmAt = NEVER;
+    private boolean pinged;
+    private boolean alarmed;
+    private int excuses;
+    private int recentAlarms;
+    private long lastAlarmAt;
+
+    /** An answer that only the raised patience waited for keeps it raised. */
+    void broken(long now) {
+        if (pinged && now - since > PATIENCE) {
+            recentAlarms = alarmsRemembered(now);
+            lastAlarmAt = now;
+        }
+        reset();
+    }
+
+    void reset() {
+        since = NEVER;
+        alarmAt = NEVER;
+        pinged = false;
+        alarmed = false;
+        excuses = 0;
+    }
+
+    /** An answer is owed. The clock runs on if its caller gives up, or short deadlines would hide a dead node. */
+    void expectAnswer(long now) {
+        since = Math.min(since, now);
+    }
+
+    boolean isAlarmed() {
+        return alarmed;
+    }
+
+    long due() {
+        return pinged || since == NEVER ? alarmAt : since + PING_AFTER;
+    }
+
+    void ping(Channel channel, long now) {
+        if (!pinged) {
+            channel.ping();
+            pinged = true;
+            expectAnswer(now);
+            alarmAt = Math.max(now, since + PING_AFTER) + patience(now) - PING_AFTER;
+        }
+    }
+
+    /** This process was paused, so the answer may be waiting unread. One that is always late must still get on. */
+    void excuse(long now) {
+        if (alarmAt < now + AFTER_OWN_PAUSE && excuses++ < MAX_EXCUSES) {
+            alarmAt = now + AFTER_OWN_PAUSE;
+        }
+    }
+
+    /** Pings or raises the alarm, if either is due. */
+    void check(Channel channel, boolean lenient, long now) {
+        if (now < due()) {
+            return;
+        }
+        if (!pinged) {
+            ping(channel, now);
+        } else if (lenient && now < since + LENIENCE * patience(now)) {
+            alarmAt = now + AFTER_OWN_PAUSE;
+        } else {
+            recentAlarms = Math.min(alarmsRemembered(now) + 1, MAX_ALARMS);
+            lastAlarmAt = now;
+            alarmAt = NEVER;
+            alarmed = true;
+            channel.reputation.suspect(now);
+        }
+    }
+
+    /** One alarm is a node's failure. Several in a row mean overload, which more connections would only make worse. */
+    private long patience(long now) {
+        return PATIENCE << Math.max(0, alarmsRemembered(now) - 1);
+    }
+
+    private int alarmsRemembered(long now) {
+        return recentAlarms == 0 ? 0 : (int) Math.max(0, recentAlarms - (now - lastAlarmAt) / ALARM_FORGOTTEN_AFTER);
+    }
+}

@@ -1,0 +1,25 @@
+package io.muster.client.engine;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node's first frame. */
+record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> others) {
+    static Welcome read(ByteReader in) {
+        long version = in.varint();
+        if (version != Frames.VERSION) {
+            throw new MalformedException("version " + version + ", not " + Frames.VERSION);
+        }
+        String clusterId = in.text();
+        GeneratedId id = new GeneratedId(in.i64(), in.i64());
+        long clusterTime = in.varint();
+        List<String> others = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            others.add(in.text());
+        }
+        return new Welcome(clusterId, id, clusterTime, others);
+    }
+}

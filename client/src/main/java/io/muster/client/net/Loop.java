@@ -1,0 +1,141 @@
+package io.muster.client.net;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An I/O thread, shared by many clients. It lends them its buffers, so that an idle connection holds none. */
+final class Loop extends Thread {
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    /** Holds the largest TLS record. */
+    private static final int RECORD_BYTES = 40 << 10;
+
+    /** Shorter than the time to a first ping, so that a call need not wake the thread just to set its alarm. */
+    private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long AWAKE = Long.MIN_VALUE;
+    private static final long ORIGIN = System.nanoTime();
+    private static final @Nullable Loop[] LOOPS = new Loop[Runtime.getRuntime().availableProcessors()];
+    private static int nextLoop;
+
+    final Selector selector;
+    final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    final ByteBuffer writeBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    final byte[] plainBytes = new byte[BUFFER_BYTES + RECORD_BYTES];
+    final byte[] recordBytes = new byte[RECORD_BYTES];
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<SocketLink> unflushed = new ArrayDeque<>();
+    private final Alarms alarms = new Alarms();
+    private final Consumer<SelectionKey> onReady = this::serve;
+    private volatile long asleepUntil = AWAKE;
+
+    private Loop(int index) throws IOException {
+        super(null, null, "muster-io-" + index, 0, false);
+        selector = Selector.open();
+        setDaemon(true);
+    }
+
+    /** Loops are handed out in turn, and each starts when it gets its first client. */
+    static synchronized Loop next() {
+        int index = nextLoop;
+        Loop loop = LOOPS[index];
+        if (loop == null) {
+            try {
+                loop = new Loop(index);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            loop.start();
+            LOOPS[index] = loop;
+        }
+        nextLoop = (index + 1) % LOOPS.length;
+        return loop;
+    }
+
+    static long now() {
+        return System.nanoTime() - ORIGIN;
+    }
+
+    void execute(Runnable task) {
+        tasks.add(task);
+        wakeBy(AWAKE);
+    }
+
+    void wakeAt(Alarms.Alarm alarm, long nanos, Runnable tick) {
+        alarms.set(alarm, nanos, tick);
+        wakeBy(nanos);
+    }
+
+    /** From this thread only: writes the link's frames, in one go, once the current event has been handled. */
+    void flushSoon(SocketLink link) {
+        unflushed.add(link);
+    }
+
+    @Override
+    public void run() {
+        while (true) {
+            try {
+                turn();
+            } catch (IOException | RuntimeException | Error e) {
+                // Thousands of other clients depend on this thread, so it reports the failure and goes on.
+                getUncaughtExceptionHandler().uncaughtException(this, e);
+            }
+        }
+    }
+
+    /** Alarms come after reading, so that an answer that is already here is never taken for silence. */
+    private void turn() throws IOException {
+        select();
+        for (int left = 1024; left > 0 && !tasks.isEmpty(); left--) {
+            tasks.remove().run();
+        }
+        long now = now();
+        if (now >= alarms.earliest()) {
+            alarms.takeDue(now).forEach(Runnable::run);
+        }
+        flush();
+    }
+
+    private void select() throws IOException {
+        Thread.interrupted(); // A callback may have set the flag, which would turn every select into a spin.
+        long now = now();
+        asleepUntil = now + MAX_SLEEP_NANOS; // First, so that whoever adds work after the checks below wakes us.
+        long nanos = Math.min(MAX_SLEEP_NANOS, alarms.earliest() - now);
+        if (nanos <= 0 || !tasks.isEmpty()) {
+            asleepUntil = AWAKE;
+            selector.selectNow(onReady);
+        } else {
+            selector.select(onReady, TimeUnit.NANOSECONDS.toMillis(nanos) + 1);
+        }
+        asleepUntil = AWAKE;
+    }
+
+    private void serve(SelectionKey key) {
+        if (asleepUntil != AWAKE) {
+            asleepUntil = AWAKE;
+        }
+        ((SocketLink) key.attachment()).serve(key);
+        flush();
+    }
+
+    private void flush() {
+        for (SocketLink link = unflushed.poll(); link != null; link = unflushed.poll()) {
+            link.flush();
+        }
+    }
+
+    private void wakeBy(long nanos) {
+        if (nanos < asleepUntil) {
+            selector.wakeup();
+        }
+    }
+}

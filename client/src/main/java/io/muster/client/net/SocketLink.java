@@ -1,0 +1,265 @@
+package io.muster.client.net;
+
+import io.muster.client.engine.Link;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.channels.CancelledKeyException;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import java.security.cert.CertificateException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A TCP connection, with or without TLS. Its loop connects and reads, and any thread may write. The engine calls in
+ * while holding its own lock, so the listener is never called while this object's lock is held.
+ */
+final class SocketLink implements Link {
+    private static final int HIGH_WATER_BYTES = 1 << 20;
+
+    /** The JDK copies a heap buffer through a direct one that it then keeps for the thread, so this stays small. */
+    private static final int MAX_DIRECT_WRITE_BYTES = 64 << 10;
+
+    private final Loop loop;
+    private final Listener listener;
+    private final Outbox frames = new Outbox();
+
+    /** What goes to the socket: the frames themselves, or their TLS records. */
+    private final Outbox wire;
+
+    private @Nullable SocketChannel socket;
+    private @Nullable SelectionKey key;
+    private @Nullable TlsSession tls;
+    private boolean connected;
+    private boolean closed;
+    private boolean flushPending;
+    private boolean socketFull;
+    private boolean owesDrained;
+
+    /** Name look-ups block, so they have threads of their own, which exist only while there are some. */
+    private static final class Resolver {
+        static final Executor THREADS = start();
+
+        private static Executor start() {
+            ThreadPoolExecutor pool =
+                    new ThreadPoolExecutor(8, 8, 5, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> {
+                        Thread thread = new Thread(task, "muster-resolver");
+                        thread.setDaemon(true);
+                        return thread;
+                    });
+            pool.allowCoreThreadTimeOut(true);
+            return pool;
+        }
+    }
+
+    private SocketLink(Loop loop, Listener listener, boolean encrypted) {
+        this.loop = loop;
+        this.listener = listener;
+        wire = encrypted ? new Outbox() : frames;
+    }
+
+    static SocketLink open(String address, @Nullable SSLContext context, Loop loop, Listener listener) {
+        SocketLink link = new SocketLink(loop, listener, context != null);
+        try {
+            Endpoint endpoint = Endpoint.parse(address);
+            Runnable resolve = () -> {
+                InetSocketAddress resolved = endpoint.resolve();
+                loop.execute(() -> link.connect(endpoint, resolved, context));
+            };
+            if (endpoint.isNumeric()) {
+                resolve.run();
+            } else {
+                Resolver.THREADS.execute(resolve);
+            }
+        } catch (IllegalArgumentException e) {
+            loop.execute(() -> link.fail(e));
+        }
+        return link;
+    }
+
+    @Override
+    public synchronized boolean send(byte[] frame, boolean alone) {
+        if (closed) {
+            return true;
+        }
+        frames.add(frame);
+        if (connected && !flushPending && !socketFull) {
+            if (Thread.currentThread() instanceof Loop current) {
+                flushPending = true;
+                current.flushSoon(this);
+            } else if (!alone || !writeDirectly(frame)) {
+                flushPending = true;
+                loop.execute(this::flush);
+            }
+        }
+        owesDrained |= backlog() > HIGH_WATER_BYTES;
+        return !owesDrained;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        SocketChannel closing = socket;
+        socket = null;
+        if (closing != null) {
+            loop.execute(() -> closeQuietly(closing)); // A registered socket is only released by its selector.
+        }
+    }
+
+    /** On any loop's thread. */
+    void flush() {
+        boolean drained;
+        try {
+            drained = write((Loop) Thread.currentThread());
+        } catch (IOException e) {
+            fail(e);
+            return;
+        }
+        if (drained) {
+            listener.drained();
+        }
+    }
+
+    void serve(SelectionKey ready) {
+        try {
+            if (ready.isConnectable()) {
+                finishConnecting(ready);
+            } else if (ready.isWritable()) {
+                listener.progressed();
+                flush();
+            }
+            if (ready.isReadable()) {
+                read((SocketChannel) ready.channel());
+            }
+        } catch (IOException | CancelledKeyException e) {
+            fail(e);
+        } catch (RuntimeException | Error e) {
+            fail(e); // Part of the stream may have been lost, so the connection cannot go on.
+            throw e;
+        }
+    }
+
+    private void connect(Endpoint endpoint, InetSocketAddress resolved, @Nullable SSLContext context) {
+        try {
+            if (resolved.isUnresolved()) {
+                throw new UnknownHostException("unknown host");
+            }
+            SelectionKey registered = register(endpoint, context);
+            if (registered != null && ((SocketChannel) registered.channel()).connect(resolved)) {
+                finishConnecting(registered);
+            }
+        } catch (IOException | RuntimeException e) {
+            fail(e);
+        }
+    }
+
+    private synchronized @Nullable SelectionKey register(Endpoint endpoint, @Nullable SSLContext context)
+            throws IOException {
+        if (closed) {
+            return null;
+        }
+        tls = context == null ? null : new TlsSession(context, endpoint);
+        socket = SocketChannel.open();
+        socket.configureBlocking(false);
+        socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+        key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);
+        return key;
+    }
+
+    private void finishConnecting(SelectionKey ready) throws IOException {
+        if (((SocketChannel) ready.channel()).finishConnect()) {
+            synchronized (this) {
+                connected = true;
+                ready.interestOps(SelectionKey.OP_READ);
+            }
+            flush();
+        }
+    }
+
+    private void read(SocketChannel from) throws IOException {
+        ByteBuffer buffer = tls == null ? loop.readBuffer.clear() : tls.prepare(loop.readBuffer);
+        if (from.read(buffer) < 0) {
+            throw new EOFException("the node closed the connection");
+        }
+        int count = buffer.flip().remaining();
+        if (tls == null) {
+            buffer.get(loop.plainBytes, 0, count);
+        } else {
+            synchronized (this) {
+                count = tls.decrypt(buffer, wire, loop);
+            }
+            loop.flushSoon(this); // The handshake may have an answer, or be over so that frames can go.
+        }
+        if (count > 0) {
+            listener.received(loop.plainBytes, 0, count);
+        }
+    }
+
+    /** Saves waking the loop. Returns whether everything went; a failure is left for the loop to meet again. */
+    private boolean writeDirectly(byte[] frame) {
+        if (socket == null || tls != null || frames.bytes() != frame.length || frame.length > MAX_DIRECT_WRITE_BYTES) {
+            return false;
+        }
+        try {
+            frames.remove(socket.write(ByteBuffer.wrap(frame)));
+            return frames.isEmpty();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Writes until the socket is full, and says whether the listener is now due {@link Listener#drained()}. */
+    private synchronized boolean write(Loop current) throws IOException {
+        flushPending = false;
+        if (socket == null || key == null) {
+            return false;
+        }
+        if (tls != null) {
+            tls.encrypt(frames, wire, current);
+        }
+        boolean full = false;
+        while (!full && !wire.isEmpty()) {
+            ByteBuffer buffer = wire.peek(current.writeBuffer);
+            wire.remove(socket.write(buffer));
+            full = buffer.hasRemaining();
+        }
+        if (full != socketFull) {
+            socketFull = full;
+            key.interestOps(full ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
+            loop.selector.wakeup();
+        }
+        boolean drained = owesDrained && backlog() == 0;
+        owesDrained &= !drained;
+        return drained;
+    }
+
+    private long backlog() {
+        return frames.bytes() + (tls == null ? 0 : wire.bytes());
+    }
+
+    private void fail(Throwable cause) {
+        close();
+        String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+        if (cause.getCause() instanceof CertificateException) {
+            listener.rejected("its certificate was not accepted: " + reason);
+        } else {
+            listener.closed(reason);
+        }
+    }
+
+    private static void closeQuietly(SocketChannel socket) {
+        try {
+            socket.close();
+        } catch (IOException ignored) {
+            // The descriptor is released all the same, and nothing more was expected of it.
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package io.muster.client.net;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+
+/** One connection's encryption. Between events it holds only the start of an incomplete record. Not thread-safe. */
+final class TlsSession {
+    private static final byte[] NOTHING = new byte[0];
+
+    private final SSLEngine engine;
+    private byte[] incomplete = NOTHING;
+
+    TlsSession(SSLContext context, Endpoint endpoint) throws SSLException {
+        engine = context.createSSLEngine(endpoint.host(), endpoint.port());
+        engine.setUseClientMode(true);
+        SSLParameters parameters = engine.getSSLParameters();
+        parameters.setEndpointIdentificationAlgorithm("HTTPS");
+        engine.setSSLParameters(parameters);
+        engine.beginHandshake();
+    }
+
+    /** Moves the handshake's messages and, once it is over, the frames into {@code records}. */
+    void encrypt(Outbox frames, Outbox records, Loop loop) throws SSLException {
+        ByteBuffer plain = frames.peek(loop.writeBuffer);
+        ByteBuffer record = ByteBuffer.wrap(loop.recordBytes);
+        while (plain.hasRemaining() || engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+            SSLEngineResult result = finish(engine.wrap(plain, record.clear()));
+            if (result.getStatus() != SSLEngineResult.Status.OK) {
+                throw new SSLException("the TLS session ended with " + result.getStatus());
+            }
+            if (result.bytesProduced() == 0) {
+                return;
+            }
+            records.add(Arrays.copyOf(record.array(), record.position()));
+            frames.remove(result.bytesConsumed());
+            if (!plain.hasRemaining()) {
+                frames.peek(plain);
+            }
+        }
+    }
+
+    /** Empties the buffer and puts back the incomplete record, so that what is read next follows it. */
+    ByteBuffer prepare(ByteBuffer buffer) {
+        return buffer.clear().put(incomplete);
+    }
+
+    /** Decrypts the whole records into the loop's plain bytes, and returns how many those are. */
+    int decrypt(ByteBuffer input, Outbox records, Loop loop) throws SSLException {
+        ByteBuffer plain = ByteBuffer.wrap(loop.plainBytes);
+        boolean progress = true;
+        while (progress && input.hasRemaining()) {
+            progress = finish(engine.unwrap(input, plain)).bytesConsumed() > 0;
+            if (engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP) {
+                encrypt(new Outbox(), records, loop); // The handshake reads no further until it has had its say.
+                progress = true;
+            }
+        }
+        incomplete = input.hasRemaining() ? new byte[input.remaining()] : NOTHING;
+        input.get(incomplete);
+        return plain.position();
+    }
+
+    private SSLEngineResult finish(SSLEngineResult result) {
+        for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+            task.run();
+        }
+        return result;
+    }
+}

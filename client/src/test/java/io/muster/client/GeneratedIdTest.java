@@ -1,0 +1,254 @@
+package io.muster.client;
+
+import static io.muster.client.ScriptedCluster.assertDidNotHappen;
+import static io.muster.client.ScriptedCluster.assertUnknown;
+import static io.muster.client.ScriptedCluster.failureOf;
+import static io.muster.client.ScriptedCluster.threeNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GeneratedIdTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Muster muster = threeNodes().build(cluster);
+    private final Counter trees = muster.counter("trees");
+
+    @Test
+    void e2_aRetryKeepsItsIdNumberAndStamp_s2_andANewCallTakesTheNewConnectionsId() {
+        cluster.run(100);
+        var first = trees.incrementAndGetAsync();
+        Received original = cluster.next();
+        cluster.run(1000);
+        original.connection().breakOff();
+        Received retry = cluster.next();
+        trees.incrementAndGetAsync();
+
+        assertThat(original.call().view().isRetry()).isFalse();
+        assertThat(retry.call().view().isRetry()).isTrue();
+        assertThat(retry.call().identity())
+                .isEqualTo(original.call().identity())
+                .isEqualTo("id1#1");
+        assertThat(retry.call().view().stamp()).isEqualTo(100);
+        assertThat(cluster.next().call().identity()).isEqualTo("id2#1");
+        retry.answer(1);
+        assertThat(first).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void theFloorIsTheLowestUnansweredNumber() {
+        trees.incrementAndGetAsync();
+        trees.incrementAndGetAsync();
+        Received one = cluster.next();
+        cluster.next().answer(1);
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().view().floor()).isEqualTo(1);
+        one.answer(2);
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().view().floor()).isEqualTo(3);
+    }
+
+    @Test
+    void readsAreUnrecorded() {
+        trees.getAsync();
+        assertThat(cluster.next().call().view().isRead()).isTrue();
+    }
+
+    @Test
+    void o1_aCallThatWasTurnedBackIsRestampedAtOnceAndThenBacksOff() {
+        trees.incrementAndGetAsync();
+        Received first = cluster.next();
+        cluster.run(50);
+        first.refuse(Status.NOT_SENT);
+        Received second = cluster.next();
+        assertThat(second.call().view().stamp()).isEqualTo(50);
+        assertThat(second.call().view().isRetry()).isFalse();
+
+        second.refuse(Status.NOT_SENT);
+        cluster.assertNothingSent();
+        cluster.run(10);
+        assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
+    }
+
+    @Test
+    void e2_aRetryThatWasTurnedBackIsNotRestamped() {
+        trees.incrementAndGetAsync();
+        cluster.next().connection().breakOff();
+        cluster.run(50);
+        cluster.next().refuse(Status.NOT_SENT);
+        SeenCall third = cluster.next().call();
+        assertThat(third.view().stamp()).isZero();
+        assertThat(third.view().isRetry()).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MALFORMED", "DENIED", "TOO_LARGE"})
+    void e4_aRelaysRefusalSaysNothingOfAnEarlierCopy(Status status) {
+        var once = trees.incrementAndGetAsync();
+        cluster.next().refuse(status);
+        assertDidNotHappen(once, status);
+
+        var retried = trees.incrementAndGetAsync();
+        cluster.next().connection().breakOff();
+        cluster.next().refuse(status);
+        assertUnknown(retried, status);
+    }
+
+    @Test
+    void e4_aRecordedFailureStandsAfterARetry_e2_andExpiryIsUnknown() {
+        var overflowed = trees.incrementAndGetAsync();
+        var expired = trees.incrementAndGetAsync();
+        cluster.next();
+        cluster.next().connection().breakOff();
+        cluster.next().refuse(Status.OVERFLOW);
+        cluster.next().refuse(Status.EXPIRED);
+        assertDidNotHappen(overflowed, Status.OVERFLOW);
+        assertUnknown(expired, Status.EXPIRED);
+        cluster.assertNothingSent();
+    }
+
+    @Test
+    void e4_aDeadlineIsUnknownOnlyIfACopyWentOut() {
+        var sent = trees.incrementAndGetAsync();
+        Received copy = cluster.next();
+        cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
+        copy.connection().breakOff();
+        var unsent = trees.incrementAndGetAsync();
+        cluster.run(29_999);
+        assertThat(sent).isNotDone();
+        cluster.run(1);
+        assertUnknown(sent, Status.NO_ANSWER);
+        assertDidNotHappen(unsent, Status.NOT_SENT);
+        assertThat(failureOf(unsent)).hasMessageContainingAll("counter trees add", "Connection refused");
+    }
+
+    @Test
+    void o2_badCallsAreRefusedWithoutUsingANumber() {
+        assertDidNotHappen(muster.value("v").setAsync(new byte[Limits.MAX_PAYLOAD_BYTES]), Status.TOO_LARGE);
+        assertDidNotHappen(muster.value("v").setAsync(new long[Limits.MAX_VECTOR_LENGTH + 1]), Status.TOO_LARGE);
+        assertDidNotHappen(muster.value("v").setAsync(new Object()), Status.BAD_ARGUMENT);
+        assertDidNotHappen(muster.counter("").getAsync(), Status.BAD_ARGUMENT);
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
+    }
+
+    @Test
+    void b4_awaitingAgainAfterADeadlineResumesTheSameArrival() {
+        var first =
+                muster.withDeadline(Duration.ofSeconds(1)).barrier("step", 3).awaitAsync();
+        Received arrival = cluster.next();
+        cluster.run(1000);
+        assertUnknown(first, Status.NO_ANSWER);
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().view().floor()).isEqualTo(1);
+
+        var second = muster.barrier("step", 3).awaitAsync();
+        cluster.assertNothingSent();
+        arrival.answer(7);
+        assertThat(second).isCompletedWithValue(7L);
+    }
+
+    @Test
+    void b4_aReleaseThatCameAfterCancellingIsKeptForTheNextAwait() {
+        Barrier step = muster.barrier("step", 3);
+        var first = step.awaitAsync();
+        Received arrival = cluster.next();
+        assertThat(first.cancel(true)).isTrue();
+        arrival.answer(7);
+
+        assertThat(step.awaitAsync()).isCompletedWithValue(7L);
+        step.awaitAsync();
+        assertThat(cluster.next().call().identity()).isEqualTo("id1#2");
+    }
+
+    @Test
+    void b3_aWaitOutlastsConnectionsAndHasNoDeadline() {
+        var round = muster.barrier("step", 3).awaitAsync();
+        for (int i = 0; i < 5; i++) {
+            cluster.run(60_000);
+            cluster.next().connection().breakOff();
+        }
+        assertThat(round).isNotDone();
+        assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
+    }
+
+    @Test
+    void b4_aWaitLimitIsLeftToTheCluster() {
+        var opened = muster.latch("done").awaitAsync(Duration.ofSeconds(2));
+        var round = muster.barrier("step", 3).awaitAsync(Duration.ofSeconds(2));
+        Received latch = cluster.next();
+        assertThat(latch.call().view().waitLimitMillis()).isEqualTo(2000);
+        cluster.run(5000);
+        assertThat(opened).isNotDone();
+        latch.refuse(Status.WAIT_LIMIT);
+        cluster.next().refuse(Status.WAIT_LIMIT);
+        assertThat(opened).isCompletedWithValue(false);
+        assertDidNotHappen(round, Status.WAIT_LIMIT);
+    }
+
+    @Test
+    void b4_aNamedPartysTimeoutIsOnlyADeadline() {
+        var round = muster.barrier("step", 3).awaitAsync("ada", 0, Duration.ofSeconds(2));
+        assertThat(cluster.next().call().view().waitLimitMillis()).isEqualTo(CallHeader.NO_WAIT_LIMIT);
+        cluster.run(2000);
+        assertUnknown(round, Status.NO_ANSWER);
+    }
+
+    @Test
+    void e5_aWaitThatNeverEndsDoesNotHoldUpResultsForever() {
+        muster.latch("never").awaitAsync();
+        cluster.next();
+        for (int i = 0; i < (1 << 18) + 2; i++) {
+            trees.incrementAndGetAsync();
+            cluster.next().answer(i);
+        }
+        cluster.run(200);
+        assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
+        trees.incrementAndGetAsync();
+        assertThat(cluster.next().call().identity()).isEqualTo("id2#1");
+    }
+
+    @Test
+    void s3_aThawedClientNeverPutsAStaleStampIntoADeadConnection() {
+        trees.incrementAndGetAsync();
+        Received before = cluster.next();
+        before.answer(1);
+        before.connection().dropped = true;
+        cluster.freeze(600_000);
+
+        trees.incrementAndGetAsync();
+        cluster.assertNothingSent();
+        cluster.run(1000);
+        SeenCall after = cluster.next().call();
+        assertThat(after.identity()).isEqualTo("id2#1");
+        assertThat(after.view().isRetry()).isFalse();
+        assertThat(after.view().stamp()).isGreaterThan(600_000);
+    }
+
+    @Test
+    void closingTellsSentCallsFromLaterOnes() {
+        var sent = trees.incrementAndGetAsync();
+        Received copy = cluster.next();
+        muster.close();
+        assertUnknown(sent, Status.NO_ANSWER);
+        assertDidNotHappen(trees.incrementAndGetAsync(), Status.NOT_SENT);
+        assertThat(copy.connection().closed).isTrue();
+    }
+
+    @Test
+    void o1_aThreadThatCannotWaitIsRefusedWhenTheQueueIsFull() {
+        SharedValue value = threeNodes().maxQueuedBytes(1000).build(cluster).value("v");
+        assertThat(value.setAsync(new byte[5000])).isNotDone();
+        assertDidNotHappen(value.setAsync(1), Status.NOT_SENT);
+        cluster.next().answer(null);
+        cluster.assertNothingSent();
+        assertThat(value.setAsync(1)).isNotDone();
+    }
+}

@@ -1,0 +1,232 @@
+package io.muster.client;
+
+import static io.muster.client.ScriptedCluster.assertDidNotHappen;
+import static io.muster.client.ScriptedCluster.failureOf;
+import static io.muster.client.ScriptedCluster.threeNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.ScriptedCluster.Connection;
+import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HomeNodeTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Muster muster = threeNodes().build(cluster);
+
+    private Connection waitOn(Muster client) {
+        client.latch("done").awaitAsync();
+        return cluster.next().connection();
+    }
+
+    @Test
+    void o5_aClientConnectsLazilyAndIsQuietWhenIdle() {
+        cluster.run(1000);
+        assertThat(cluster.connections).isEmpty();
+        muster.counter("trees").getAsync();
+        cluster.next().answer(0);
+        cluster.run(600_000);
+        assertThat(cluster.connections).singleElement().returns(0, connection -> connection.pings);
+    }
+
+    @Test
+    void s3_aWaitExchangesPingsAndStaysWithANodeThatAnswers() {
+        Connection home = waitOn(muster);
+        cluster.run(10_000);
+        assertThat(home.pings).isEqualTo(50);
+        assertThat(cluster.connections).hasSize(1);
+    }
+
+    @Test
+    void s3_aSilentNodeIsLeftAfter550Millis() {
+        Connection home = waitOn(muster);
+        cluster.silent.add(home.address);
+        cluster.run(549);
+        assertThat(cluster.connections).hasSize(1);
+        cluster.run(1);
+        assertThat(cluster.next().connection().address).isNotEqualTo(home.address);
+        assertThat(home.closed).isTrue();
+
+        for (int i = 0; i < 20; i++) {
+            assertThat(waitOn(threeNodes().build(cluster)).address).isNotEqualTo(home.address);
+        }
+    }
+
+    @Test
+    void shortDeadlinesDoNotHideASilentNode() {
+        muster.ready();
+        cluster.run(0);
+        String home = muster.node().orElseThrow();
+        cluster.silent.add(home);
+        for (int i = 0; i < 10; i++) {
+            muster.withDeadline(Duration.ofMillis(50)).counter("trees").getAsync();
+            cluster.run(70);
+        }
+        assertThat(muster.node()).isPresent().get().isNotEqualTo(home);
+    }
+
+    @Test
+    void aSlowUploadCountsAsLife() {
+        Connection home = waitOn(muster);
+        cluster.silent.add(home.address);
+        for (int i = 0; i < 20; i++) {
+            cluster.run(400);
+            home.listener.progressed();
+        }
+        assertThat(cluster.connections).hasSize(1);
+    }
+
+    @Test
+    void j4_aPauseOfOurOwnIsNotBlamedOnTheNode() {
+        cluster.answerDelayMillis = 400;
+        muster.latch("done").awaitAsync();
+        cluster.run(700);
+        int before = cluster.connections.size();
+        cluster.freeze(5000);
+        cluster.run(100);
+        assertThat(cluster.connections).hasSize(before);
+    }
+
+    @Test
+    void o1_slowNodesCauseNoStormOfConnections() {
+        waitOn(muster);
+        cluster.answerDelayMillis = 900;
+        cluster.run(60_000);
+        assertThat(cluster.connections).hasSizeLessThan(20);
+        cluster.assertNothingSent();
+    }
+
+    @Test
+    void o1_reconnectsBackOffAndRecover() {
+        cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
+        muster.latch("done").awaitAsync();
+        cluster.run(10_000);
+        assertThat(cluster.connections).hasSizeBetween(20, 50);
+        cluster.down.clear();
+        cluster.run(500);
+        assertThat(cluster.next().call().view().isRetry()).isFalse();
+    }
+
+    @Test
+    void aNodeThatNeverWelcomesIsPassedOver() {
+        muster.latch("done").awaitAsync();
+        cluster.silent.add(cluster.connections.get(0).address);
+        cluster.run(500);
+        assertThat(cluster.next().connection()).isSameAs(cluster.connections.get(1));
+        assertThat(cluster.connections.get(0).closed).isTrue();
+    }
+
+    @Test
+    void moveOnMovesAtOnce() {
+        Connection home = waitOn(muster);
+        home.deliver(NodeFrames.moveOn());
+        Received retry = cluster.next();
+        assertThat(retry.connection().address).isNotEqualTo(home.address);
+        assertThat(retry.call().view().isRetry()).isTrue();
+    }
+
+    @Test
+    void clientsGivenOneAddressSpreadEvenly() {
+        cluster.listed = List.of("a:1", "b:1", "c:1");
+        Map<String, Integer> homes = new HashMap<>();
+        for (int i = 0; i < 900; i++) {
+            Muster client = Muster.builder().addresses("a:1").build(cluster);
+            client.ready();
+            cluster.run(0);
+            homes.merge(client.node().orElseThrow(), 1, Integer::sum);
+        }
+        assertThat(homes)
+                .hasSize(3)
+                .allSatisfy((node, clients) -> assertThat(clients).isBetween(250, 350));
+    }
+
+    @Test
+    void listedNodesThatCannotBeReachedCostNothing() {
+        cluster.listed = IntStream.range(0, 16).mapToObj(i -> "private:" + i).toList();
+        cluster.silent.addAll(cluster.listed);
+        Connection given = waitOn(Muster.builder().addresses("a:1").build(cluster));
+        cluster.run(20_000);
+        given.breakOff();
+        cluster.run(500);
+        assertThat(cluster.next().connection().address).isEqualTo("a:1");
+    }
+
+    @Test
+    void aPinnedClientNeverLeavesItsNode() {
+        cluster.listed = List.of("a:1", "b:1", "c:1");
+        Connection home = waitOn(Muster.builder().addresses("a:1").pinned().build(cluster));
+        home.deliver(NodeFrames.moveOn());
+        home.dropped = true;
+        cluster.run(10_000);
+        assertThat(cluster.connections)
+                .extracting(connection -> connection.address)
+                .containsExactly("a:1", "a:1");
+    }
+
+    @Test
+    void aClientSticksToTheClusterThatItFirstMet() {
+        Connection home = waitOn(muster);
+        for (String node : List.of("a:1", "b:1", "c:1")) {
+            cluster.greetings.put(node, NodeFrames.welcome("other", 9, 0, List.of()));
+        }
+        home.breakOff();
+        var call = muster.counter("trees").incrementAndGetAsync();
+        cluster.run(30_000);
+        cluster.assertNothingSent();
+        assertThat(failureOf(call)).hasMessageContaining("it is in cluster other, not home");
+    }
+
+    @Test
+    void aRefusedAuthTokenFailsAtOnce() {
+        cluster.greetings.put("a:1", NodeFrames.goodbye(Status.DENIED.result("unknown token")));
+        var ready = Muster.builder().addresses("a:1").build(cluster).ready();
+        cluster.run(0);
+        assertDidNotHappen(ready, Status.DENIED);
+    }
+
+    @Test
+    void anotherProtocolIsNamedAsTheCause() {
+        cluster.greetings.put("a:1", "HTTP/1.1 400 Bad Request".getBytes(StandardCharsets.UTF_8));
+        var ready = Muster.builder().addresses("a:1").build(cluster).ready();
+        cluster.run(30_000);
+        assertThat(failureOf(ready)).hasMessageContaining("a:1: it does not speak Muster's protocol");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7, 50})
+    void framesMayBeCutAnywhere(int piece) {
+        var first = muster.value("v").getAsync();
+        var second = muster.value("v").getAsync();
+        byte[] stream = new ByteWriter()
+                .raw(NodeFrames.reply(cluster.next().call(), 0, Values.result("x".repeat(60))))
+                .raw(NodeFrames.reply(cluster.next().call(), 0, Values.result("y")))
+                .toArray();
+        for (int at = 0; at < stream.length; at += piece) {
+            cluster.connections.get(0).listener.received(stream, at, Math.min(piece, stream.length - at));
+        }
+        assertThat(first).isCompletedWithValue("x".repeat(60));
+        assertThat(second).isCompletedWithValue("y");
+    }
+
+    @Test
+    void callsAreHeldWhileTheLinkIsCongested() {
+        Connection home = waitOn(muster);
+        home.congested = true;
+        muster.counter("a").getAsync();
+        muster.counter("b").getAsync();
+        cluster.next();
+        cluster.assertNothingSent();
+        home.listener.drained();
+        assertThat(cluster.next().call().view().name()).hasToString("b");
+    }
+}

@@ -1,0 +1,49 @@
+package io.muster.client;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The frames that a node sends. */
+final class NodeFrames {
+    private NodeFrames() {}
+
+    static byte[] welcome(String clusterId, long clientId, long clusterTime, List<String> others) {
+        return frame(Frames.WELCOME, out -> {
+            out.varint(Frames.VERSION)
+                    .text(clusterId)
+                    .i64(clientId)
+                    .i64(0)
+                    .varint(clusterTime)
+                    .varint(others.size());
+            others.forEach(out::text);
+        });
+    }
+
+    static byte[] reply(SeenCall call, long clusterTime, byte[] result) {
+        return frame(
+                Frames.REPLY,
+                out -> out.varint(call.requestId()).varint(clusterTime).raw(result));
+    }
+
+    static byte[] pong(long clusterTime) {
+        return frame(Frames.PONG, out -> out.varint(clusterTime));
+    }
+
+    static byte[] goodbye(byte[] result) {
+        return frame(Frames.GOODBYE, out -> out.raw(result));
+    }
+
+    static byte[] moveOn() {
+        return frame(Frames.MOVE_ON, out -> {});
+    }
+
+    private static byte[] frame(int type, Consumer<ByteWriter> body) {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, type);
+        body.accept(out);
+        out.endSection(begun);
+        return out.toArray();
+    }
+}

@@ -1,0 +1,40 @@
+package io.muster.client;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.LittleEndian;
+import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A CALL frame, as a node reads it. */
+record SeenCall(long requestId, CallView view, List<Object> arguments) {
+    static SeenCall read(ByteReader body) {
+        long requestId = body.varint();
+        byte[] bytes = body.raw(body.remaining());
+        CallView view = new CallView().wrap(bytes, 0, bytes.length);
+        List<Object> arguments = new ArrayList<>();
+        ByteReader in = new ByteReader(bytes, view.argumentsOffset(), view.argumentsLength());
+        while (in.hasMore()) {
+            arguments.add(Values.read(in));
+        }
+        return new SeenCall(requestId, view, arguments);
+    }
+
+    /** Such as "counter trees add [1]". */
+    String operation() {
+        return view.type() + " " + view.name() + " " + view.method() + " " + arguments;
+    }
+
+    /** Such as "id7#1", "ada#3", "ada/claim" or "unrecorded". */
+    String identity() {
+        return switch (view.kind()) {
+            case CallHeader.GENERATED ->
+                "id" + LittleEndian.getLong(view.bytes(), view.client().offset()) + "#" + view.sequence();
+            case CallHeader.NAMED -> view.client() + "#" + view.sequence();
+            case CallHeader.STEP -> view.client() + "/" + view.step();
+            default -> "unrecorded";
+        };
+    }
+}

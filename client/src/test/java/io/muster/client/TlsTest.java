@@ -1,0 +1,104 @@
+package io.muster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.Base64;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class TlsTest {
+    private static final String PASSWORD = "only-a-test";
+
+    @TempDir
+    static Path folder;
+
+    private static Path certificate;
+    private static SocketNode node;
+
+    @BeforeAll
+    static void startNodeCalledLocalhost() throws Exception {
+        Path keys = folder.resolve("keys.p12");
+        String keytool =
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
+        Process making = new ProcessBuilder(
+                        keytool,
+                        "-genkeypair",
+                        "-keyalg",
+                        "EC",
+                        "-alias",
+                        "node",
+                        "-dname",
+                        "CN=node",
+                        "-ext",
+                        "san=dns:localhost",
+                        "-keystore",
+                        keys.toString(),
+                        "-storepass",
+                        PASSWORD)
+                .start();
+        assertThat(making.waitFor()).isZero();
+
+        KeyStore store = KeyStore.getInstance(keys.toFile(), PASSWORD.toCharArray());
+        String encoded = Base64.getMimeEncoder()
+                .encodeToString(store.getCertificate("node").getEncoded());
+        certificate = Files.writeString(
+                folder.resolve("node.pem"),
+                "-----BEGIN CERTIFICATE-----\n" + encoded + "\n-----END CERTIFICATE-----\n");
+        KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        managers.init(store, PASSWORD.toCharArray());
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(managers.getKeyManagers(), null, null);
+        node = new SocketNode(context.getServerSocketFactory());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        node.close();
+    }
+
+    @Test
+    void callsOfAllSizesGetThroughAndSurviveAReconnect() throws IOException {
+        try (Muster muster = Muster.builder()
+                .addresses("localhost:" + node.port())
+                .tlsTrust(certificate)
+                .connect()) {
+            SocketTest.assertEchoes(muster, 10);
+            SocketTest.assertEchoes(muster, 16 << 20);
+            node.dropConnections();
+            SocketTest.assertEchoes(muster, 20_000);
+        }
+    }
+
+    @Test
+    void anotherHostsCertificateIsRefused() {
+        assertThatThrownBy(Muster.builder().addresses(node.address()).tlsTrust(certificate)::connect)
+                .isInstanceOf(DidNotHappenException.class)
+                .hasMessageContainingAll("certificate was not accepted", "subject alternative names");
+    }
+
+    @Test
+    void anUntrustedCertificateIsRefused() throws Exception {
+        assertThatThrownBy(
+                        Muster.builder().addresses("localhost:" + node.port()).tls(SSLContext.getDefault())::connect)
+                .isInstanceOf(DidNotHappenException.class)
+                .hasMessageContaining("certificate was not accepted");
+    }
+
+    @Test
+    void aTrustFileWithoutCertificatesIsRefused() throws IOException {
+        Path empty = Files.createFile(folder.resolve("empty.pem"));
+        assertThatThrownBy(() -> Muster.builder().tlsTrust(empty))
+                .hasMessageContaining("cannot read certificates from " + empty);
+    }
+}
