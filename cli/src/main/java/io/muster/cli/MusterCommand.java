@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
             LocalCommand.class,
             CallCommand.class,
             NamespaceCommand.class,
+            BenchCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MusterCommand {
