@@ -55,8 +55,8 @@ class ImagesTest {
         for (int i = 0; i < 500; i++) {
             byte[] value = new byte[8000];
             Arrays.fill(value, (byte) i);
-            group.send(named("w", 2 * i).call("map", "m", "put", "k" + i, value));
-            group.send(named("w", 2 * i + 1).call("map", "m", "get", "k" + i));
+            group.send(named("w", 2L * i).call("map", "m", "put", "k" + i, value));
+            group.send(named("w", 2L * i + 1).call("map", "m", "get", "k" + i));
         }
 
         assertThat(Replica.drain(group.state.freeze()).stream().map(chunk -> chunk.length))
