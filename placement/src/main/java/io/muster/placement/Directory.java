@@ -3,7 +3,9 @@ package io.muster.placement;
 import static io.muster.objects.ObjectType.Effect.READS;
 import static io.muster.objects.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.Arguments;
 import io.muster.objects.Context;
+import io.muster.objects.DeclaredType;
 import io.muster.objects.Invocation;
 import io.muster.objects.LiveObject;
 import io.muster.objects.ObjectType;
@@ -28,8 +30,9 @@ final class Directory implements LiveObject {
     static final String ANNOUNCE = "$announce";
     static final String REPORT = "$report";
     static final String DECIDE = "$decide";
-    static final ObjectType TYPE = new SystemType(
+    static final DeclaredType TYPE = new DeclaredType(
             SystemTypes.CLUSTER,
+            Directory::new,
             Map.of(
                     "map",
                     READS,
@@ -48,8 +51,7 @@ final class Directory implements LiveObject {
                     REPORT,
                     UPDATES,
                     DECIDE,
-                    UPDATES),
-            Directory::new);
+                    UPDATES));
 
     private static final int BYTES_PER_ENTRY = 250;
 
@@ -63,21 +65,21 @@ final class Directory implements LiveObject {
 
     @Override
     public void apply(Invocation call) {
-        Parameters in = new Parameters(call);
+        Arguments in = new Arguments(call);
         try {
             switch (call.method()) {
                 case "map" -> call.complete(Values.result(map == null ? null : map.encode()));
                 case CHANGES ->
-                    call.complete(Values.result(map == null ? null : map.changesSince(in.number("a version"))));
-                case SEED -> seed(ClusterMap.decode(in.bytes("a map")), call);
+                    call.complete(Values.result(map == null ? null : map.changesSince(in.integer("VERSION"))));
+                case SEED -> seed(ClusterMap.decode(in.bytes("MAP")), call);
                 case "join" -> join(readMember(in), call);
                 case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
                 case "cancel-drain" -> call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in)))));
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
                 case REPORT -> editForNode(edit -> report(in, edit), call);
                 case DECIDE ->
-                    editForNode(edit -> edit.follow(in.number("a version"), Order.decode(in.bytes("orders"))), call);
-                default -> throw new Refusal(Status.NO_SUCH_METHOD, "the cluster has no method " + call.method());
+                    editForNode(edit -> edit.follow(in.integer("VERSION"), Order.decode(in.bytes("ORDERS"))), call);
+                default -> throw TYPE.noSuchMethod(call);
             }
         } catch (MalformedException | IllegalArgumentException e) {
             throw new Refusal(Status.BAD_ARGUMENT, call.method() + ": " + e.getMessage());
@@ -141,9 +143,9 @@ final class Directory implements LiveObject {
         return Values.result(List.of(id, map.encode()));
     }
 
-    private static void report(Parameters in, MapEdit edit) {
+    private static void report(Arguments in, MapEdit edit) {
         while (in.hasMore()) {
-            edit.report((int) in.number("a group"), (int) in.number("its end"), in.number("a plan's version"));
+            edit.report((int) in.integer("GROUP"), (int) in.integer("END"), in.integer("PLAN"));
         }
     }
 
@@ -160,20 +162,20 @@ final class Directory implements LiveObject {
         return map.version() > before.version();
     }
 
-    private Member named(Parameters in) {
-        Object name = in.any("a node's id or address");
+    private Member named(Arguments in) {
+        Object name = in.object("NODE");
         in.end();
         Member member = name instanceof Long id && id <= Member.MAX_ID && id >= 0
                 ? seeded().member(id.intValue())
-                : seeded().memberAt(name.toString());
+                : seeded().memberAt(String.valueOf(name));
         if (member == null || member.state() == Member.State.REMOVED) {
             throw new Refusal(Status.FAILED, name + " is not a member of this cluster");
         }
         return member;
     }
 
-    private static Member readMember(Parameters in) {
-        return Member.read(new ByteReader(in.bytes("a node's details")));
+    private static Member readMember(Arguments in) {
+        return Member.read(new ByteReader(in.bytes("DETAILS")));
     }
 
     private ClusterMap seeded() {

@@ -30,11 +30,11 @@ final class Errand {
     }
 
     void read(String method, List<?> arguments, Consumer<@Nullable Object> onSuccess) {
-        call(SystemTypes.NAME, method, arguments, false, onSuccess);
+        call(SystemTypes.objectOf(type), method, arguments, false, onSuccess);
     }
 
     void write(String method, List<?> arguments, Consumer<@Nullable Object> onSuccess) {
-        call(SystemTypes.NAME, method, arguments, true, onSuccess);
+        call(SystemTypes.objectOf(type), method, arguments, true, onSuccess);
     }
 
     void call(String name, String method, List<?> arguments, boolean logged, Consumer<@Nullable Object> onSuccess) {

@@ -29,6 +29,7 @@ final class Gossip {
         this.random = random;
         everyonesNeighbours = new Neighbours(map);
         neighbours = everyonesNeighbours.of(node.id());
+        lastPulseHeardMillis = node.nowMillis();
     }
 
     ClusterMap map() {
@@ -48,16 +49,25 @@ final class Gossip {
             return;
         }
         nextPulseMillis = now + settings.pulseMillis();
-        byte[] pulse = pulse();
-        neighbours.forEach(neighbour -> node.send(neighbour, pulse));
-        if (now - lastPulseHeardMillis > settings.suspectMillis()) {
+        tellNeighbours(new Message.Pulse(map.version()), now);
+    }
+
+    void tellNeighbours(Message message, long now) {
+        byte[] bytes = message.encode();
+        neighbours.forEach(neighbour -> node.send(neighbour, bytes));
+        if (isUnheeded(now)) {
             // After a long absence, every neighbour that the old map names may be gone.
             List<Member> members = map.members();
             int stranger = members.get(random.nextInt(members.size())).id();
             if (stranger != node.id()) {
-                node.send(stranger, pulse);
+                node.send(stranger, bytes);
             }
         }
+    }
+
+    /** Whether no neighbour has spoken for a while, as when they have the wrong address for this node. */
+    boolean isUnheeded(long now) {
+        return !neighbours.isEmpty() && now - lastPulseHeardMillis > settings.suspectMillis();
     }
 
     void onPulse(int peer, long version) {
@@ -67,7 +77,7 @@ final class Gossip {
             node.send(peer, new Message.Changes(map.changesSince(version)).encode());
         } else if (version > map.version() && now >= nextAskMillis) {
             nextAskMillis = now + ASK_AGAIN_MILLIS;
-            node.send(peer, pulse());
+            node.send(peer, new Message.Pulse(map.version()).encode());
         }
     }
 
@@ -96,9 +106,5 @@ final class Gossip {
                 node.send(replica, bytes);
             }
         }
-    }
-
-    private byte[] pulse() {
-        return new Message.Pulse(map.version()).encode();
     }
 }

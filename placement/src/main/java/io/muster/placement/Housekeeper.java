@@ -84,7 +84,7 @@ public final class Housekeeper {
         switch (message) {
             case Message.Pulse(long version) -> gossip.onPulse(peer, version);
             case Message.Changes(byte[] changes) -> gossip.adopt(changes);
-            case Message.Announcement(Member details) -> announce(details);
+            case Message.Announcement(Member details) -> announceFor(details);
             case Message.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
             case Message.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
         }
@@ -113,9 +113,22 @@ public final class Housekeeper {
             if (!listed.isLive() || !actual.equals(listed)) {
                 nextAnnouncementMillis = now + settings.pulseMillis();
                 announce(actual);
-                byte[] announcement = new Message.Announcement(actual).encode();
-                gossip.neighbours().forEach(neighbour -> node.send(neighbour, announcement));
             }
+            if (!actual.address().equals(listed.address()) || gossip.isUnheeded(now)) {
+                nextAnnouncementMillis = now + settings.pulseMillis();
+                gossip.tellNeighbours(new Message.Announcement(actual), now);
+            }
+        }
+    }
+
+    /**
+     * A node that nobody can reach has a stale map, so its neighbour says which entry to replace. Should a late message
+     * bring back an old address, the node is unheeded again and repeats the new one.
+     */
+    private void announceFor(Member details) {
+        Member listed = gossip.map().member(details.id());
+        if (listed != null && !listed.address().equals(details.address())) {
+            announce(details.as(listed.id(), listed.state(), listed.changedAt()));
         }
     }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Joining(int node, ClusterMap map) {
     public static final String TYPE = SystemTypes.CLUSTER;
-    public static final String NAME = SystemTypes.NAME;
+    public static final String NAME = SystemTypes.CLUSTER_OBJECT;
     public static final String METHOD = "join";
 
     /** The call's arguments. The id in {@code self} is ignored. */

@@ -132,7 +132,7 @@ final class MapEdit {
             }
             case LEAD -> put(group(subject).ledBy(order.values().getFirst(), version));
             case GIVE_UP -> setState(member(subject), Member.State.DEAD);
-            case REMOVE -> setState(member(subject), Member.State.REMOVED);
+            case REMOVE -> put(member(subject).as(subject, Member.State.REMOVED, version));
             case PLANNED -> planned = base.groups().size() == subject;
         }
     }

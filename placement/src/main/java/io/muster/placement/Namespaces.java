@@ -4,7 +4,9 @@ import static io.muster.objects.ObjectType.Effect.GROWS;
 import static io.muster.objects.ObjectType.Effect.READS;
 import static io.muster.objects.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.Arguments;
 import io.muster.objects.Context;
+import io.muster.objects.DeclaredType;
 import io.muster.objects.Invocation;
 import io.muster.objects.LiveObject;
 import io.muster.objects.ObjectType;
@@ -31,12 +33,12 @@ final class Namespaces implements LiveObject {
     static final String SEALED = "$sealed";
     static final String DROPPED = "$dropped";
     static final int MAX_NAMESPACES = 10_000;
-    static final ObjectType TYPE = new SystemType(
+    static final DeclaredType TYPE = new DeclaredType(
             SystemTypes.NAMESPACES,
+            Namespaces::new,
             Map.of(
                     "create", GROWS, "find", READS, "list", READS, "drop", UPDATES, PENDING, READS, SEALED, UPDATES,
-                    DROPPED, UPDATES),
-            Namespaces::new);
+                    DROPPED, UPDATES));
 
     private static final int MAX_NAME_BYTES = 200;
     private static final int BYTES_PER_NAMESPACE = 400;
@@ -61,11 +63,11 @@ final class Namespaces implements LiveObject {
 
     @Override
     public void apply(Invocation call) {
-        Parameters in = new Parameters(call);
+        Arguments in = new Arguments(call);
         switch (call.method()) {
             case "create" -> create(in, call);
             case "find" -> {
-                Namespace found = byName.get(in.text("a name"));
+                Namespace found = byName.get(in.text("NAME"));
                 in.end();
                 call.complete(Values.result(found == null ? null : found.generation()));
             }
@@ -76,9 +78,9 @@ final class Namespaces implements LiveObject {
             }
             case "drop" -> drop(in, call);
             case PENDING -> call.complete(Values.result(List.of(generationsWith(false), generationsWith(true))));
-            case SEALED -> sealed(in.number("a generation"), call);
-            case DROPPED -> dropped(in.number("a generation"), call);
-            default -> throw new Refusal(Status.NO_SUCH_METHOD, "namespaces have no method " + call.method());
+            case SEALED -> sealed(in.integer("GENERATION"), call);
+            case DROPPED -> dropped(in.integer("GENERATION"), call);
+            default -> throw TYPE.noSuchMethod(call);
         }
     }
 
@@ -137,16 +139,13 @@ final class Namespaces implements LiveObject {
         return BYTES_PER_NAMESPACE * (1L + byName.size() + drops.size());
     }
 
-    private void create(Parameters in, Invocation call) {
-        String name = in.text("a name");
-        long ttlMillis = in.hasMore() ? in.number("a time to live in milliseconds") : NEVER;
+    private void create(Arguments in, Invocation call) {
+        String name = in.text("NAME");
+        long ttlMillis = in.hasMore() ? in.integer("TTL_MILLIS", 1, Long.MAX_VALUE) : NEVER;
         in.end();
         if (name.isEmpty() || name.contains("/") || name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
             throw new Refusal(
                     Status.BAD_ARGUMENT, "a namespace's name has 1 to " + MAX_NAME_BYTES + " bytes and no '/'");
-        }
-        if (ttlMillis <= 0) {
-            throw new Refusal(Status.BAD_ARGUMENT, "a namespace's time to live must be positive, not " + ttlMillis);
         }
         Namespace existing = byName.get(name);
         if (existing != null) {
@@ -164,9 +163,9 @@ final class Namespaces implements LiveObject {
         call.complete(lastGeneration);
     }
 
-    private void drop(Parameters in, Invocation call) {
-        Namespace found = byName.get(in.text("a name"));
-        Long generation = in.hasMore() ? in.number("a generation") : null;
+    private void drop(Arguments in, Invocation call) {
+        Namespace found = byName.get(in.text("NAME"));
+        Long generation = in.hasMore() ? in.integer("GENERATION") : null;
         in.end();
         if (found == null || (generation != null && generation != found.generation())) {
             call.complete(Values.result(false));

@@ -4,7 +4,7 @@ import io.muster.objects.ObjectType;
 import java.util.List;
 
 /**
- * The directory's object types. Each has one object, called {@link #NAME}, which must never be deleted.
+ * The directory's object types. Each has one object, which {@link #objectOf} names.
  *
  * <p>For operators, {@code $cluster} has {@code map} (the newest {@link ClusterMap}, as bytes; null in the first moments
  * of a cluster), {@code drain NODE} and {@code cancel-drain NODE} (by id or address; whether anything changed), and the
@@ -12,8 +12,9 @@ import java.util.List;
  */
 public final class SystemTypes {
     public static final String CLUSTER = "$cluster";
+    public static final String CLUSTER_OBJECT = "cluster";
     public static final String NAMESPACES = "$namespaces";
-    public static final String NAME = "all";
+    public static final String NAMESPACES_OBJECT = "all";
 
     private SystemTypes() {}
 
@@ -21,11 +22,17 @@ public final class SystemTypes {
         return List.of(Directory.TYPE, Namespaces.TYPE);
     }
 
+    public static String objectOf(String type) {
+        return type.equals(CLUSTER) ? CLUSTER_OBJECT : NAMESPACES_OBJECT;
+    }
+
     /**
-     * Whether a caller from outside may make this call on one of these types. A second registry of namespaces, or a
-     * deleted one, would hand out generations again, and a node's method could skip a step of a drop.
+     * Whether a caller from outside may call this method of this object. A second registry of namespaces would hand out
+     * generations again, and a node's method could skip a step of a drop. The two types have no method in common, so
+     * neither can take the other's name.
      */
     public static boolean isPublic(String name, String method) {
-        return name.equals(NAME) && !method.startsWith("$") && !method.equals("delete");
+        return !method.startsWith("$")
+                && all().stream().anyMatch(type -> objectOf(type.name()).equals(name) && type.effectOf(method) != null);
     }
 }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /**
  * Chooses each active node's team: itself and the two nodes that back every group it owns. Where zones and machines
- * allow, each node also backs exactly two teams, so it has at most four peers and there are no more replica sets than
+ * allow, each node also backs exactly two teams, so it has at most six peers and there are no more replica sets than
  * nodes (M7). It keeps today's teams as far as it can, fills the gaps, and then makes only changes that lower a cost,
  * so it always ends. Nodes are named by their index in the list of active members.
  */

@@ -1,0 +1,86 @@
+package io.muster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterHealthTest {
+    private final ClusterMap map = Layouts.founded(3, 0);
+
+    @Test
+    void anyNodeOfAHealthyClusterMayStopButNotBeDrained() {
+        ClusterHealth health = ClusterHealth.of(map, Map.of(0, serving(), 1, serving(), 2, serving()));
+
+        assertThat(health.problems()).isEmpty();
+        assertThat(health.nodes()).hasSize(3).allMatch(node -> node.replicas() == 12 && node.primaries() == 4);
+        assertThat(health.whyUnsafeToStop(1)).isNull();
+        assertThat(health.whyUnsafeToDrain(1)).contains("only 2 other");
+    }
+
+    @Test
+    void withOneNodeDownNoOtherMayStop() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        cluster.nodes.get(2).up = false;
+        cluster.run(1_000);
+
+        ClusterHealth health = cluster.health();
+
+        assertThat(health.problems()).containsExactly("13 groups with a replica that is down or catching up");
+        assertThat(health.stuckGroups()).isEmpty();
+        assertThat(health.whyUnsafeToStop(1)).contains("host-2:7400");
+        assertThat(health.whyUnsafeToStop(2)).isNull();
+    }
+
+    @Test
+    void d2_aGroupThatWaitsForAWitnessNamesItAndTheWayOut() {
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, recovering(List.of(2), false), 1, recovering(List.of(2), false)));
+
+        assertThat(health.stuckGroups()).hasSize(13).allSatisfy(stuck -> {
+            assertThat(stuck.waitingFor()).containsExactly(2);
+            assertThat(stuck.advice()).contains("host-2:7400", "muster force-recovery");
+        });
+    }
+
+    @Test
+    void d5_twoWipedReplicasAreNamed() {
+        ClusterHealth health = ClusterHealth.of(
+                map, Map.of(0, recovering(List.of(), true), 1, List.of(), 2, recovering(List.of(), false)));
+
+        assertThat(health.stuckGroups().getFirst().advice()).startsWith("host-0:7400, host-1:7400 lost their data");
+    }
+
+    private List<ReplicaReport> serving() {
+        return map.groups().stream()
+                .map(group -> report(group, group.preferredPrimary(), List.of(), false))
+                .toList();
+    }
+
+    private List<ReplicaReport> recovering(List<Integer> waitingFor, boolean lost) {
+        return map.groups().stream()
+                .map(group -> report(group, -1, waitingFor, lost))
+                .toList();
+    }
+
+    private static ReplicaReport report(Group group, int primary, List<Integer> waitingFor, boolean lost) {
+        return new ReplicaReport(
+                group.id(),
+                group.end(),
+                1,
+                primary,
+                0,
+                group.target(),
+                List.of(),
+                List.of(),
+                primary < 0,
+                waitingFor,
+                lost,
+                0,
+                0,
+                0,
+                0,
+                0);
+    }
+}
