@@ -17,6 +17,10 @@ final class Feed {
     long epoch;
     long life;
     long heardAt;
+
+    /** When it last gave support that counts, or was given the benefit of the doubt. */
+    long supportedAt;
+
     boolean trusted;
     boolean fit;
     boolean full;
@@ -28,7 +32,7 @@ final class Feed {
         this.node = node;
         this.sentIndex = sentIndex;
         windowStart = sentIndex;
-        heardAt = now;
+        heardAt = supportedAt = now;
     }
 
     void onAck(Ack ack, long now) {
@@ -41,6 +45,7 @@ final class Feed {
         fit = ack.fit();
         full = ack.full();
         if (trusted) {
+            supportedAt = now;
             confirmedRound = Math.max(confirmedRound, ack.round());
         }
         if (ack.accepted()) {

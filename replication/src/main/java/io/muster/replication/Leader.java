@@ -167,7 +167,7 @@ public final class Leader {
             lastBeat = beat;
             feeds.forEach(this::heartbeat);
         }
-        long majorityHeardAt = quorum(now, feed -> feed.trusted || !feed.hasAnswered() ? feed.heardAt : 0);
+        long majorityHeardAt = quorum(now, feed -> feed.supportedAt);
         return now - majorityHeardAt < 2 * state.timing.electionMillis()
                 && state.committedMembership().has(state.self);
     }
@@ -293,6 +293,8 @@ public final class Leader {
                 feeds.add(new Feed(node, log.lastIndex(), state.host.now()));
             }
         }
+        // A learner's support counts only once it has seen its promotion.
+        feeds.stream().filter(feed -> !voterFeeds.contains(feed)).forEach(feed -> feed.supportedAt = state.host.now());
         voterFeeds.clear();
         feeds.stream().filter(feed -> membership.isVoter(feed.node)).forEach(voterFeeds::add);
         selfVotes = membership.isVoter(state.self);

@@ -1,0 +1,220 @@
+package io.muster.replication;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Replicas of one group on a network that delivers at once, with disks that sync when told to. */
+final class FakeGroup {
+    private record Letter(int from, int to, byte[] bytes) {}
+
+    record Disk(HardState hardState, List<Entry> entries) {}
+
+    final List<Host> hosts = new ArrayList<>();
+    final Set<List<Integer>> cuts = new HashSet<>();
+    private final Deque<Letter> inFlight = new ArrayDeque<>();
+    private final RandomGenerator random = new SplittableRandom(1);
+    private final Membership founders;
+    private long now = 1_000_000;
+
+    FakeGroup(int voters) {
+        founders = Membership.founding(IntStream.range(0, voters).boxed().toList(), 0);
+        for (int id = 0; id < voters; id++) {
+            add().start();
+        }
+        run(1000);
+    }
+
+    /** A node with an empty log that starts where the founders' did. */
+    Host add() {
+        hosts.add(new Host(hosts.size()));
+        return hosts.getLast();
+    }
+
+    Host host(int id) {
+        return hosts.get(id);
+    }
+
+    List<Host> leaders() {
+        return hosts.stream()
+                .filter(host -> host.replica != null && host.replica.leader() != null)
+                .toList();
+    }
+
+    void isolate(int id) {
+        for (Host other : hosts) {
+            cuts.add(List.of(id, other.id));
+            cuts.add(List.of(other.id, id));
+        }
+    }
+
+    void run(long millis) {
+        for (long end = now + millis; now < end; now += 10) {
+            hosts.stream().filter(host -> host.replica != null).forEach(host -> host.replica.tick());
+            do {
+                deliver();
+                hosts.stream().filter(host -> host.replica != null).forEach(Host::step);
+            } while (!inFlight.isEmpty());
+        }
+    }
+
+    private void deliver() {
+        for (Letter letter; (letter = inFlight.poll()) != null; ) {
+            Replica to = host(letter.to()).replica;
+            if (to != null && !cuts.contains(List.of(letter.from(), letter.to()))) {
+                to.receive(letter.from(), MessageCodec.read(new ByteReader(letter.bytes())));
+            }
+        }
+    }
+
+    final class Host implements ReplicaHost {
+        final int id;
+        Replica replica;
+        boolean diskHangs;
+        Membership removedBy;
+        boolean superseded;
+        private HardState hardState = HardState.FOUNDED;
+        private List<Entry> entries = new ArrayList<>();
+        private long lineage;
+        private long written;
+        private long synced;
+
+        Host(int id) {
+            this.id = id;
+        }
+
+        Disk copyDisk() {
+            return new Disk(hardState, List.copyOf(entries));
+        }
+
+        void putBack(Disk disk) {
+            hardState = disk.hardState();
+            entries = new ArrayList<>(disk.entries());
+        }
+
+        void wipe() {
+            putBack(new Disk(HardState.empty(0), List.of()));
+        }
+
+        void stop() {
+            replica = null;
+        }
+
+        /** Starts after a reboot, with no proof that the disk is current. */
+        void start() {
+            lineage = random.nextLong() | 1;
+            restartProcess();
+        }
+
+        void restartProcess() {
+            Log log = new Log(Position.BIRTH, founders);
+            entries.forEach(log::append);
+            replica = new Replica(id, this, Timing.DEFAULT, hardState, log, true);
+        }
+
+        void propose(int value) {
+            replica.leader().propose(new byte[] {Entry.FIRST_COMMAND, (byte) value});
+        }
+
+        List<Integer> committed() {
+            return LongStream.rangeClosed(Position.BIRTH.index() + 1, replica.commit())
+                    .mapToObj(replica.log()::entryAt)
+                    .filter(entry -> entry.kind() == Entry.FIRST_COMMAND)
+                    .map(entry -> entry.body().u8())
+                    .toList();
+        }
+
+        private void step() {
+            for (int pass = 0; pass < 2; pass++) {
+                replica.advance();
+                replica.flush();
+                synced = diskHangs ? synced : written;
+            }
+        }
+
+        @Override
+        public long now() {
+            return now;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+
+        @Override
+        public void send(int node, Message message) {
+            ByteWriter out = new ByteWriter();
+            MessageCodec.write(out, message);
+            inFlight.add(new Letter(id, node, out.toArray()));
+        }
+
+        @Override
+        public void append(long index, Entry entry) {
+            entries.subList((int) (index - Position.BIRTH.index() - 1), entries.size())
+                    .clear();
+            entries.add(entry);
+            written++;
+        }
+
+        @Override
+        public void save(HardState state) {
+            hardState = state;
+            written++;
+        }
+
+        @Override
+        public long written() {
+            return written;
+        }
+
+        @Override
+        public long synced() {
+            return synced;
+        }
+
+        @Override
+        public long lineage() {
+            return lineage;
+        }
+
+        @Override
+        public boolean isFitToLead() {
+            return !diskHangs;
+        }
+
+        @Override
+        public boolean isFull() {
+            return false;
+        }
+
+        @Override
+        public List<Integer> plannedNodes() {
+            return List.of();
+        }
+
+        @Override
+        public void sendSnapshot(int node) {
+            throw new AssertionError("no log is trimmed here");
+        }
+
+        @Override
+        public void removed(Membership proof) {
+            removedBy = proof;
+        }
+
+        @Override
+        public void superseded(long term) {
+            superseded = true;
+        }
+    }
+}

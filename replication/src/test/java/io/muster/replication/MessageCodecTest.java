@@ -1,0 +1,32 @@
+package io.muster.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+
+class MessageCodecTest {
+    @Property(tries = 5000)
+    void anyBytesAreRefusedOrMakeAMessageThatEncodesStably(@ForAll @IntRange(max = 9) int kind, @ForAll byte[] body) {
+        Message message;
+        try {
+            message = MessageCodec.read(
+                    new ByteReader(new ByteWriter().varint(3).u8(kind).raw(body).toArray()));
+        } catch (MalformedException refused) {
+            assertThat(refused).message().isNotBlank();
+            return;
+        }
+        byte[] encoded = encode(message);
+        assertThat(encode(MessageCodec.read(new ByteReader(encoded)))).isEqualTo(encoded);
+    }
+
+    private static byte[] encode(Message message) {
+        ByteWriter out = new ByteWriter();
+        MessageCodec.write(out, message);
+        return out.toArray();
+    }
+}

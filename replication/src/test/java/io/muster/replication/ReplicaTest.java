@@ -1,0 +1,169 @@
+package io.muster.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.replication.FakeGroup.Host;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTest {
+    private final FakeGroup group = new FakeGroup(3);
+    private final Host a = group.host(0);
+    private final Host b = group.host(1);
+    private final Host c = group.host(2);
+
+    @Test
+    void theFirstVoterLeadsANewGroupAndEveryoneCommitsItsEntries() {
+        assertThat(group.leaders()).containsExactly(a);
+        commit(a, 7);
+        assertThat(group.hosts).allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
+    }
+
+    @Test
+    void d7_anEntryCommitsOnlyOnceAMajorityHasSyncedIt() {
+        b.diskHangs = c.diskHangs = true;
+        commit(a, 7);
+        assertThat(a.committed()).isEmpty();
+        c.diskHangs = false;
+        group.run(20);
+        assertThat(a.committed()).containsExactly(7);
+    }
+
+    @Test
+    void r1_aCutOffLeaderConfirmsNoReadAndItsEntriesAreReplaced() {
+        group.isolate(a.id);
+        Leader deposed = a.replica.leader();
+        long round = deposed.nextRound();
+        a.propose(1);
+        group.run(2000);
+        assertThat(deposed.confirmedRound()).isLessThan(round);
+        assertThat(group.leaders()).containsExactly(b);
+
+        commit(b, 2);
+        group.cuts.clear();
+        group.run(1000);
+        assertThat(a.committed()).containsExactly(2);
+    }
+
+    @Test
+    void r2_aBackupThatCannotHearTheLeaderDoesNotUnseatIt() {
+        long term = a.replica.term();
+        group.cuts.add(List.of(a.id, c.id));
+        group.run(10_000);
+        group.cuts.clear();
+        group.run(1000);
+        assertThat(group.leaders()).containsExactly(a);
+        assertThat(a.replica.term()).isEqualTo(term);
+    }
+
+    @Test
+    void r3_aLeaderWhoseDiskHangsHandsOver() {
+        a.diskHangs = true;
+        group.run(100);
+        assertThat(group.leaders()).hasSize(1).doesNotContain(a);
+    }
+
+    @Test
+    void aClosedLinkStartsAnElectionWithoutWaitingForSilence() {
+        a.stop();
+        b.replica.onLinkClosed(a.id);
+        c.replica.onLinkClosed(a.id);
+        group.run(20);
+        assertThat(group.leaders()).containsExactly(b);
+    }
+
+    @Test
+    void d1_anEmptyDiskDoesNotVote() {
+        commitOnAAndBAloneThen(b::wipe);
+    }
+
+    @Test
+    void d2_anOldDiskDoesNotVote() {
+        FakeGroup.Disk old = b.copyDisk();
+        commitOnAAndBAloneThen(() -> b.putBack(old));
+    }
+
+    @Test
+    void d5_twoEmptyDisksServeNothingUntilTheOperatorForcesIt() {
+        commit(a, 7);
+        for (Host wiped : List.of(b, c)) {
+            wiped.wipe();
+            wiped.start();
+        }
+        group.run(5000);
+        assertThat(group.leaders()).isEmpty();
+        assertThat(b.replica.waitingFor()).containsExactly(c.id);
+
+        b.replica.forceRecovery();
+        group.run(5000);
+        assertThat(group.hosts).allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
+    }
+
+    @Test
+    void aReplicaThatMissedAForcedRecoveryGivesUpItsData() {
+        a.stop();
+        b.start();
+        b.replica.forceRecovery();
+        group.run(3000);
+        assertThat(group.leaders()).hasSize(1);
+        a.restartProcess();
+        group.run(200);
+        assertThat(a.superseded).isTrue();
+        assertThat(c.superseded).isFalse();
+    }
+
+    @Test
+    void aRestartedProcessRejoinsWhileAnotherNodeIsDown() {
+        c.stop();
+        b.restartProcess();
+        commit(a, 7);
+        assertThat(a.committed()).containsExactly(7);
+    }
+
+    @Test
+    void m1_aDeadVoterIsReplacedOneStepAtATime() {
+        c.stop();
+        Host d = group.add();
+        d.wipe();
+        d.start();
+        List<Integer> sizes = new ArrayList<>();
+        for (int step = 0; step < 3; step++) {
+            group.run(1000);
+            a.replica.leader().moveTo(1, List.of(a.id, b.id, d.id));
+            a.replica.leader().moveTo(1, List.of(a.id, b.id, d.id));
+            sizes.add(a.replica.log().membership().voters().size());
+        }
+        assertThat(sizes).containsExactly(3, 4, 3);
+
+        group.run(100);
+        b.stop();
+        commit(a, 7);
+        assertThat(d.committed()).containsExactly(7);
+
+        c.restartProcess();
+        group.run(3000);
+        assertThat(c.removedBy.voters()).containsExactly(a.id, b.id, d.id);
+    }
+
+    private void commitOnAAndBAloneThen(Runnable spoilB) {
+        c.stop();
+        commit(a, 7);
+        a.stop();
+        spoilB.run();
+        b.start();
+        c.start();
+        group.run(5000);
+        assertThat(group.leaders()).isEmpty();
+        assertThat(b.replica.waitingFor()).containsExactly(a.id);
+
+        a.start();
+        group.run(2000);
+        assertThat(group.hosts).allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
+    }
+
+    private void commit(Host leader, int value) {
+        leader.propose(value);
+        group.run(300);
+    }
+}
