@@ -1,0 +1,40 @@
+# Coming back with an old or empty disk
+
+## The problem
+
+Raft assumes that a disk remembers. A folder restored from a copy, or wiped, breaks that silently: the replica votes
+twice in a term, or helps to elect a log that lacks an entry which it once acknowledged. A replica cannot tell an old
+disk from a restart, so every start has to be treated as suspect.
+
+## What we built
+
+A suspect replica asks every other voter, takes the highest term as if it had voted in it, and makes its log at least as
+advanced as the best answer. Until then it follows a leader like a learner: it takes entries, and its acknowledgements
+say that they must not be counted.
+
+Decisions on the way:
+
+- **Copy the log, or only remember how far it must go?** Voting "as if" it held the best log is as safe, and needs no
+  transfer between followers. We copy anyway. The promise is that a node catches up before it votes, and a replica that
+  has copied survives the death of the one it copied from. With a leader, the leader's feed does the copying; without
+  one, as after a power cut, `Fetch` and `Copy` do, in about 30 lines.
+- **Which answer is the target?** The earliest from each witness. The latest would run away under load, and might name
+  entries that the witness later loses from its unsynced tail, which would block recovery for good.
+- **Who is a witness?** The voters of the newest committed membership, and of any later one seen in an answer. The commit
+  index is written down whenever a membership commits, or a cluster-wide restart would wait for a node that is gone.
+- **Replicas known to be empty** do answer, or one wiped node would block a restart of all three. But a recovery needs
+  fewer than a majority of them, so two empty replicas never vouch for each other.
+- **A new voter** has made no promise that it could have forgotten. Its promotion names its life (a random number for
+  this run), and on seeing that it is trusted with no witnesses. That is what lets a dead node be replaced.
+- **A split's child** inherits its parent's trust if the split is past the parent's log at its last recovery.
+- **A mere process restart** keeps trust. The replica's record names the disk's lineage, which the store keeps only while
+  a mark in memory-backed storage proves the disk current. One comparison makes every replica suspect at once, with no
+  writes. See `log.md`.
+- **Forced recovery** jumps the term into a new era (its top bits). A replica that missed the jump discards its data
+  when it hears of it. So "a committed entry is never replaced" stays a hard invariant that stops the node.
+
+## What failed
+
+The first check-quorum rule counted only trusted backups. A learner becomes trusted one message after its promotion, so
+with one voter dead the leader saw two of four for an instant and stepped down. The first scripted test of a repair found
+it. What the simulator found later is in `simulator.md`.
