@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Decides what state a folder holds, and makes the folder agree. A crash at any step leads to the same decision. */
+/** Decides what state a folder holds, and makes the folder agree. It may crash at any step and be run again. */
 final class Recovery {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -47,7 +47,7 @@ final class Recovery {
 
     /** Makes the state durable, clears away all else, and starts this run's first segment. */
     Store.Contents resume(Segments segments) throws IOException {
-        disk.syncDirectory();
+        syncWhatWasFound();
         deleteAll(FileNames::isScratch);
         if (scan.damage() == null) {
             resumeWhole(segments);
@@ -55,6 +55,18 @@ final class Recovery {
             resumeDamaged(segments);
         }
         return new LoadedContents(disk, Set.copyOf(files), state);
+    }
+
+    /** Every file, since a folder that was just copied into place may be only in the page cache. */
+    private void syncWhatWasFound() throws IOException {
+        for (String name : files) {
+            if (needed.contains(name)) {
+                try (var file = disk.open(name)) {
+                    file.sync();
+                }
+            }
+        }
+        disk.syncDirectory();
     }
 
     private void resumeWhole(Segments segments) throws IOException {

@@ -5,6 +5,7 @@ import static io.muster.storage.Machine.entries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.storage.Store.Contents;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -99,6 +100,20 @@ class CrashTest {
 
         assertThat(entries(machine.restartProcess(), 0)).containsExactly("doubtful");
         assertThat(entries(machine.reboot(), 0)).containsExactly("doubtful");
+    }
+
+    @Test
+    void d7_aFolderThatWasCopiedIntoPlaceIsSyncedBeforeItIsTrusted() throws IOException {
+        var original = new Machine(1, 300);
+        original.start();
+        Model expected = new Workload(original, new Model()).run(300).settle();
+        var machine = new Machine(2, 300);
+        for (var copied : original.disk.copy().files().entrySet()) {
+            machine.disk.open(copied.getKey()).write(0, copied.getValue(), copied.getValue().length);
+        }
+
+        machine.start();
+        assertThat(Model.of(machine.reboot())).isEqualTo(expected).isNotEqualTo(new Model());
     }
 
     @Test
