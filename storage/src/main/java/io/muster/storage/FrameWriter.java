@@ -33,14 +33,11 @@ final class FrameWriter implements Closeable {
 
     /** A buffer with room for a header. The caller adds the payload. */
     static ByteWriter newFrame() {
-        return emptyFrame(new ByteWriter(), 0);
+        return resetFrame(new ByteWriter());
     }
 
-    /** The used buffer if it is big enough, or else one of the right size: growing by doubling copies too much. */
-    static ByteWriter emptyFrame(ByteWriter used, int payloadBytes) {
-        used.clear();
-        int frameBytes = HEADER_BYTES + payloadBytes;
-        ByteWriter frame = used.array().length >= frameBytes ? used : new ByteWriter(frameBytes);
+    static ByteWriter resetFrame(ByteWriter frame) {
+        frame.clear();
         frame.reserve(HEADER_BYTES);
         return frame;
     }

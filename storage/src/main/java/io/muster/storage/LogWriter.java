@@ -34,8 +34,7 @@ final class LogWriter {
     private final Queue<Job> jobs = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean busy = new AtomicBoolean();
     private final AtomicBoolean looking = new AtomicBoolean();
-    private ByteWriter frame = new ByteWriter();
-    private long framedBytes;
+    private final ByteWriter frame = new ByteWriter();
     private long bytesSinceLook;
 
     LogWriter(Segments segments, Workers workers, Consumer<Progress> onSynced) {
@@ -83,14 +82,12 @@ final class LogWriter {
 
     private void writeFrame() throws IOException {
         var flushes = new ArrayList<Flush>();
-        long start = framedBytes;
-        while (framedBytes - start < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
+        FrameWriter.resetFrame(frame);
+        while (frame.size() < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
             jobs.remove();
             flushes.add(flush);
-            framedBytes = flush.progress().bytes();
+            flush.changes().forEach(change -> change.encode(frame));
         }
-        frame = FrameWriter.emptyFrame(frame, Math.toIntExact(framedBytes - start));
-        flushes.forEach(flush -> flush.changes().forEach(change -> change.encode(frame)));
         bytesSinceLook += Math.max(frame.size(), BYTES_PER_LOOK / FRAMES_PER_LOOK);
         segments.write(frame);
         // A task of its own, so that a simulator can cut the power between the write and the sync.
