@@ -6,12 +6,12 @@ import io.muster.protocol.MalformedException;
 
 /** One item in the log. */
 sealed interface Change {
-    /** The most that a change takes beside its array, other than an adoption. Sizes are counted with it. */
-    int OVERHEAD_BYTES = 26;
+    /** The most that a change takes beside its array. */
+    int OVERHEAD_BYTES = 30;
 
     void encode(ByteWriter out);
 
-    /** About how many bytes it takes in the log. */
+    /** At least the bytes it takes in the log. */
     default long size() {
         return OVERHEAD_BYTES;
     }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The log's files, and the mark that follows their end. Owned by the log writer. Syncing bytes that replace others takes
- * about half as long as syncing a file that grew, so freed segments are used again, and small frames are preceded by
- * zeros. Large frames are not, since zeros would double the traffic just when it is heavy.
+ * about half as long as syncing a file that grew, so freed segments are used again, and a small frame that grows the file
+ * adds zeros for the next ones to replace. Large frames are not, since zeros would double the traffic just when it is heavy.
  */
 final class Segments {
     private static final int SMALL_FRAME_BYTES = 16 << 10;
