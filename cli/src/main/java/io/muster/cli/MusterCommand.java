@@ -35,6 +35,13 @@ import picocli.CommandLine.ScopeType;
             CallCommand.class,
             NamespaceCommand.class,
             BenchCommand.class,
+            StatusCommand.class,
+            WhereCommand.class,
+            InitCommand.class,
+            NodeCommand.class,
+            SafeToStopCommand.class,
+            DrainCommand.class,
+            ForceRecoveryCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MusterCommand {
@@ -44,7 +51,7 @@ public final class MusterCommand {
         System.exit(commandLine().execute(arguments));
     }
 
-    public static CommandLine commandLine() {
+    static CommandLine commandLine() {
         return new CommandLine(new MusterCommand())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)

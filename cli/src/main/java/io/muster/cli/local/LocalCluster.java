@@ -3,21 +3,28 @@ package io.muster.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.muster.cli.ClusterView;
 import io.muster.cli.CommandFailure;
-import io.muster.cli.MusterCommand;
+import io.muster.cli.Patience;
+import io.muster.cli.Survey;
 import io.muster.client.Muster;
+import io.muster.server.Founding;
+import io.muster.server.Whereabouts;
 import io.muster.server.net.Address;
+import io.muster.storage.FileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A cluster of separate processes on this machine, kept in one folder. The nodes outlive this process unless it
@@ -31,6 +38,7 @@ public final class LocalCluster implements AutoCloseable {
 
     private static final int LAST_SPARE_PORT = 30_000;
     private static final Duration SERVING_LIMIT = Duration.ofMinutes(3);
+    private static final Duration POLL = Duration.ofMillis(100);
 
     private final Path directory;
     private volatile Layout layout;
@@ -65,7 +73,7 @@ public final class LocalCluster implements AutoCloseable {
         cluster.found();
         try {
             cluster.startAll();
-            cluster.awaitServing();
+            cluster.awaitHealthy();
         } catch (IOException | RuntimeException e) {
             cluster.close();
             throw e;
@@ -154,10 +162,21 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Waits until every group has a primary and all its replicas have caught up. */
-    public void awaitServing() {
-        try (Muster muster = client().deadline(SERVING_LIMIT).build()) {
-            muster.namespaces().list();
+    /** Asks the nodes how they are, and for instance who is an object's primary. */
+    public ClusterView view() {
+        return survey().take();
+    }
+
+    /** Waits until every group has a primary and all its replicas have caught up, and no move is left to make. */
+    public void awaitHealthy() {
+        if (!Patience.await(
+                SERVING_LIMIT,
+                POLL,
+                () -> survey().tryTake()
+                        .filter(view -> view.health().isHealthy())
+                        .isPresent())) {
+            throw CommandFailure.noAnswer("the cluster is still not healthy: "
+                    + view().health().problems() + "; see the logs in " + directory);
         }
     }
 
@@ -175,6 +194,21 @@ public final class LocalCluster implements AutoCloseable {
         nodes().forEach(NodeProcess::kill);
     }
 
+    /** Kills every node, and deletes the folder with everything in it. */
+    public void delete() throws IOException {
+        close();
+        for (NodeProcess node : nodes()) {
+            if (Files.exists(node.data())) {
+                FileDisk.removeMark(node.data());
+            }
+        }
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+
     int port() {
         return layout.port();
     }
@@ -186,20 +220,24 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    private Survey survey() {
+        return new Survey(addresses(), this::client, Survey.USUAL_TIMEOUT);
+    }
+
     private void found() throws IOException {
         try (FileChannel _ = lock()) {
             if (existsIn(directory) || nodes().stream().anyMatch(node -> Files.exists(node.data()))) {
                 throw CommandFailure.refused(directory + " already holds a cluster's data");
             }
             nodes().forEach(NodeProcess::checkPortFree);
+            List<Address> founders = addresses().stream().map(Address::parse).toList();
+            Founding founding = new Founding(
+                    clusterId(),
+                    founders.stream()
+                            .map(address -> Whereabouts.of(address, null))
+                            .toList());
             for (NodeProcess node : nodes()) {
-                MusterCommand.commandLine()
-                        .execute(
-                                "init",
-                                "--data=" + node.data(),
-                                "--cluster-id=" + clusterId(),
-                                "--members=" + String.join(",", addresses()),
-                                "--address=" + node.address());
+                founding.write(node.data(), founders.get(node.index()));
             }
             save(layout);
         }

@@ -3,6 +3,7 @@ package io.muster.cli.local;
 import io.muster.cli.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,17 @@ public final class LocalCommand {
                 split = "/",
                 description = "Pins each node to its list of CPUs, such as 0-3/4-7/8-11.")
         private List<String> cpus = List.of();
+
+        @Option(
+                names = "--repair-after",
+                paramLabel = "TIME",
+                description =
+                        "For a new cluster: how long a node may be down before its replicas are rebuilt elsewhere. Default: 30s.")
+        private @Nullable Duration repairAfter;
+
+        List<String> nodeFlags() {
+            return repairAfter == null ? List.of() : List.of("--repair-after=" + repairAfter.toSeconds() + "s");
+        }
     }
 
     @Command(
@@ -58,7 +70,7 @@ public final class LocalCommand {
             int nodes = Objects.requireNonNullElse(shape.nodes, DEFAULT_NODES);
             int port = Objects.requireNonNullElse(shape.port, DEFAULT_PORT);
             System.err.println("Creating a cluster in " + folder.path + "...");
-            report(LocalCluster.create(folder.path, nodes, port, shape.cpus, List.of()));
+            report(LocalCluster.create(folder.path, nodes, port, shape.cpus, shape.nodeFlags()));
             return;
         }
         LocalCluster cluster = LocalCluster.open(folder.path);

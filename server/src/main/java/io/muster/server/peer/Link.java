@@ -30,7 +30,6 @@ final class Link {
     private @Nullable LinkSocket open;
     private @Nullable LinkSocket rival;
     private long nextDialNanos = System.nanoTime();
-    private boolean awaitsFlush;
     private boolean used;
 
     Link(PeerNetwork network, Peer peer, Lane lane) {
@@ -39,6 +38,7 @@ final class Link {
         this.lane = lane;
     }
 
+    /** Writes at once, since the node has already gathered a turn's messages into one packet. */
     void send(byte[] packet, int length) {
         long queued = outbox.bytes() + (open == null ? 0 : open.channel().bytesBeforeWritable());
         if (queued + length > network.bounds().queuedBytes()) {
@@ -49,17 +49,6 @@ final class Link {
         outbox.add(lengthPrefix, lengthPrefix.length);
         outbox.add(packet, length);
         used = true;
-        if (!awaitsFlush) {
-            awaitsFlush = true;
-            network.flushSoon(this);
-        }
-    }
-
-    void flush() {
-        awaitsFlush = false;
-        if (outbox.bytes() == 0) {
-            return;
-        }
         if (open != null) {
             outbox.flushTo(open.channel());
         } else if (dial == null) {

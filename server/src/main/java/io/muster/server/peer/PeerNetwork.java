@@ -9,9 +9,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,6 @@ public final class PeerNetwork implements Network {
     private final EventThread thread;
     private final Bootstrap dialer;
     private final Map<Integer, Peer> peers = new HashMap<>();
-    private final List<Link> unflushed = new ArrayList<>();
     private @Nullable Receiver receiver;
 
     public PeerNetwork(Identity self, Bounds bounds, EventThread nodeThread, Transport transport) {
@@ -82,14 +79,6 @@ public final class PeerNetwork implements Network {
         peer(peer).reset();
     }
 
-    /** Writes each link that has packets, once. Call it after each turn of the node. */
-    public void flush() {
-        for (int i = 0; i < unflushed.size(); i++) {
-            unflushed.get(i).flush();
-        }
-        unflushed.clear();
-    }
-
     /** Why this greeting is not for us, or null if it is. Any thread may ask. */
     public @Nullable String objectionTo(PeerHello hello) {
         if (!hello.clusterId().equals(self.clusterId())) {
@@ -123,10 +112,6 @@ public final class PeerNetwork implements Network {
             peers.put(id, peer);
         }
         return peer;
-    }
-
-    void flushSoon(Link link) {
-        unflushed.add(link);
     }
 
     Identity self() {

@@ -1,0 +1,60 @@
+package io.muster.cli;
+
+import io.muster.node.NodeStatus;
+import io.muster.placement.ClusterHealth;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Member;
+import io.muster.placement.ReplicaReport;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster at about one moment, as its nodes told it. {@link Survey} makes it.
+ *
+ * @param statuses by node id, of the nodes that answered
+ */
+public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses) {
+    /** Where an object lives. The primary is null while the group has none. */
+    public record Location(int group, @Nullable String primary, List<String> replicas) {}
+
+    public ClusterHealth health() {
+        Map<Integer, List<ReplicaReport>> replicas = new TreeMap<>();
+        statuses.forEach((node, status) -> replicas.put(node, status.replicas()));
+        return ClusterHealth.of(map, replicas);
+    }
+
+    public Location locate(String name) {
+        int slot = Slots.ofName(name);
+        // The replicas know of a split before the map does.
+        int group = statuses.values().stream()
+                .flatMap(status -> status.replicas().stream())
+                .filter(replica -> replica.group() <= slot && slot < replica.end())
+                .mapToInt(ReplicaReport::group)
+                .reduce(map.groupOwning(slot).id(), Math::max);
+        ClusterHealth health = health();
+        int primary = health.primaryOf(group);
+        return new Location(group, primary < 0 ? null : addressOf(primary), addressesOf(health.votersOf(group)));
+    }
+
+    /** The member with this id or address. */
+    Member member(String idOrAddress) {
+        return map.members().stream()
+                .filter(member ->
+                        idOrAddress.equals(String.valueOf(member.id())) || member.equals(map.memberAt(idOrAddress)))
+                .findFirst()
+                .orElseThrow(() ->
+                        CommandFailure.refused(idOrAddress + " is not a member of this cluster; see `muster status`"));
+    }
+
+    List<String> addressesOf(List<Integer> nodes) {
+        return nodes.stream().map(this::addressOf).toList();
+    }
+
+    private String addressOf(int node) {
+        return Objects.requireNonNullElse(map.addressOf(node), "node " + node);
+    }
+}

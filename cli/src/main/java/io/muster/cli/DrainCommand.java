@@ -1,0 +1,76 @@
+package io.muster.cli;
+
+import io.muster.client.Muster;
+import io.muster.placement.Joining;
+import io.muster.placement.Member;
+import io.muster.placement.SystemTypes;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "drain",
+        description = {
+            "Moves a node's replicas to the others and removes it from the cluster, after which it exits.",
+            "Refuses if that would be unsafe. The drain goes on if this command is interrupted."
+        })
+final class DrainCommand implements Runnable {
+    private static final Duration POLL = Duration.ofMillis(500);
+
+    @Parameters(paramLabel = "NODE", description = "The node's address or id, as `status` shows them. It may be down.")
+    private String node = "";
+
+    @Option(names = "--cancel", description = "Keeps a node that is being drained.")
+    private boolean cancel;
+
+    @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for the end. Default: 1h.")
+    private Duration wait = Duration.ofHours(1);
+
+    @Mixin
+    private final SurveyOptions options = new SurveyOptions();
+
+    private long lastReported = -1;
+
+    @Override
+    public void run() {
+        ClusterView view = options.survey().take();
+        Member member = view.member(node);
+        if (cancel) {
+            tellDirectory("cancel-drain", member);
+            System.out.println(member.address() + " stays in the cluster.");
+            return;
+        }
+        String danger = view.health().whyUnsafeToDrain(member.id());
+        if (danger != null) {
+            throw CommandFailure.refused("it is not safe to drain " + member.address() + ": " + danger);
+        }
+        tellDirectory("drain", member);
+        Survey survey = options.surveyFrom(view);
+        if (!Patience.await(
+                wait,
+                POLL,
+                () -> survey.tryTake().filter(now -> isGone(member, now)).isPresent())) {
+            throw CommandFailure.noAnswer(member.address() + " is still draining; see `muster status`");
+        }
+        System.out.println(member.address() + " was drained and removed.");
+    }
+
+    private void tellDirectory(String method, Member member) {
+        try (Muster muster = options.client().build()) {
+            muster.call(SystemTypes.CLUSTER, Joining.NAME, method, member.id());
+        }
+    }
+
+    private boolean isGone(Member member, ClusterView view) {
+        long left = view.map().groups().stream()
+                .filter(group -> group.nodes().contains(member.id()))
+                .count();
+        if (left != lastReported) {
+            System.err.println("Draining " + member.address() + ": " + left + " replicas left");
+            lastReported = left;
+        }
+        return view.map().hasRemoved(member.id());
+    }
+}

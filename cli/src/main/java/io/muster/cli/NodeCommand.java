@@ -1,0 +1,145 @@
+package io.muster.cli;
+
+import io.muster.server.Server;
+import io.muster.server.ServerSettings;
+import io.muster.server.ServerSettings.Threads;
+import io.muster.server.Whereabouts;
+import io.muster.server.net.Address;
+import io.muster.server.net.Fatal;
+import java.net.InetAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = {
+            "Runs one node in the foreground.",
+            "A folder that belongs to a cluster just starts, also at a new address. A blank one needs --join. "
+                    + "SIGTERM hands over the node's primaries before it exits."
+        },
+        footer = "%nA flag such as --repair-after can also be given as MUSTER_REPAIR_AFTER in the environment, or as "
+                + "repair-after=... in the --config file. Flags come first, then the environment.%n",
+        defaultValueProvider = SettingSources.class)
+final class NodeCommand implements Runnable {
+    private static final int MAX_RELAY_THREADS = 64;
+    private static final int MAX_LABEL_LENGTH = 100;
+
+    @Option(names = "--data", paramLabel = "DIR", description = "The node's data folder. Required.")
+    private @Nullable Path data;
+
+    @Option(
+            names = "--listen",
+            paramLabel = "HOST:PORT",
+            description = "For clients and peers. Default: 127.0.0.1:7400.")
+    private Address listen = new Address("127.0.0.1", 7400);
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST:PORT",
+            description = "Where others reach this node. Default: --listen.")
+    private @Nullable Address advertise;
+
+    @Option(
+            names = "--join",
+            paramLabel = "HOST:PORT",
+            split = ",",
+            description = "Members to ask for a place if the folder is blank. A wiped node gets its old place back.")
+    private List<Address> join = List.of();
+
+    @Option(names = "--cluster-id", paramLabel = "ID", description = "Refuses to be part of any other cluster.")
+    private @Nullable String clusterId;
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "A group's replicas are spread over zones.")
+    private @Nullable String zone;
+
+    @Option(names = "--machine", paramLabel = "NAME", description = "And over machines. Default: the advertised host.")
+    private @Nullable String machine;
+
+    @Option(
+            names = "--resp-port",
+            paramLabel = "PORT",
+            description = "The Redis port. Default: the node's port + 1000.")
+    private @Nullable Integer respPort;
+
+    @Option(names = "--http-port", paramLabel = "PORT", description = "The HTTP port. Default: the node's port + 2000.")
+    private @Nullable Integer httpPort;
+
+    @Option(
+            names = "--repair-after",
+            paramLabel = "TIME",
+            description = "How long a node may be silent before its replicas are rebuilt elsewhere. Default: 30s.")
+    private Duration repairAfter = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--relay-threads",
+            paramLabel = "N",
+            description = "Threads for clients' connections. Default: cores - 1.")
+    private @Nullable Integer relayThreads;
+
+    @Option(
+            names = "--relay-on-node-thread",
+            paramLabel = "true|false",
+            arity = "1",
+            description = "Whether the thread that replicates also takes clients. Default: with one or two cores.")
+    private @Nullable Boolean relayOnNodeThread;
+
+    @SuppressWarnings("UnusedVariable") // SettingSources reads it through the option.
+    @Option(
+            names = SettingSources.FILE_OPTION,
+            paramLabel = "FILE",
+            description = "A properties file of these settings.")
+    private @Nullable Path config;
+
+    @Override
+    public void run() {
+        ServerSettings settings = settings();
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Fatal.halt(failure));
+        Server server = Server.start(settings);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            server.stop();
+            Runtime.getRuntime().halt(0); // A planned stop is a success, though a signal began it.
+        }));
+        server.awaitRemoval();
+        System.err.println("muster: this node was removed from its cluster. To add it again, empty " + settings.data()
+                + " and start it with --join.");
+    }
+
+    private ServerSettings settings() {
+        if (data == null) {
+            throw CommandFailure.wrongUsage("a node needs --data DIR");
+        }
+        InetAddress host = listen.resolve().getAddress();
+        require(
+                advertise != null || host == null || !host.isAnyLocalAddress(),
+                "listening on " + listen + " needs --advertise");
+        require(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
+        require(
+                Stream.of(zone, machine).allMatch(label -> label == null || label.length() <= MAX_LABEL_LENGTH),
+                "--zone and --machine may have " + MAX_LABEL_LENGTH + " characters");
+        require(
+                Stream.of(respPort, httpPort).allMatch(port -> port == null || (port > 0 && port <= Address.MAX_PORT)),
+                "a port must be from 1 to " + Address.MAX_PORT);
+        Whereabouts whereabouts =
+                new Whereabouts(Objects.requireNonNullElse(advertise, listen), respPort, httpPort, zone, machine);
+        return new ServerSettings(data, listen, whereabouts, join, clusterId, repairAfter, threads());
+    }
+
+    private Threads threads() {
+        Threads usual = Threads.forCores(Runtime.getRuntime().availableProcessors());
+        int count = Objects.requireNonNullElse(relayThreads, usual.relayThreads());
+        require(count >= 0 && count <= MAX_RELAY_THREADS, "--relay-threads must be from 0 to " + MAX_RELAY_THREADS);
+        return new Threads(count, Objects.requireNonNullElse(relayOnNodeThread, usual.relayOnNodeThread()));
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw CommandFailure.wrongUsage(otherwise);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.muster.cli;
+
+import io.muster.node.NodeStatus;
+import io.muster.placement.ClusterHealth;
+import io.muster.placement.Member;
+import io.muster.state.Slots;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Shows the nodes, whether the cluster is healthy, and what any stuck group needs.")
+final class StatusCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    @Option(names = "--json", description = "Prints one JSON object.")
+    private boolean json;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            description = "Waits up to this long for the cluster to be healthy, and exits with 1 if it is not.")
+    private @Nullable Duration wait;
+
+    @Mixin
+    private final SurveyOptions options = new SurveyOptions();
+
+    record Report(
+            boolean healthy,
+            String clusterId,
+            int groups,
+            List<NodeRow> nodes,
+            List<String> problems,
+            List<Stuck> stuck) {}
+
+    record NodeRow(
+            int id,
+            String address,
+            String resp,
+            String http,
+            String zone,
+            String state,
+            boolean up,
+            boolean full,
+            int replicas,
+            int primaries) {}
+
+    record Stuck(int group, List<String> waitingFor, String advice) {}
+
+    @Override
+    public Integer call() {
+        Survey survey = options.survey();
+        if (wait != null) {
+            Patience.await(
+                    wait,
+                    POLL,
+                    () -> survey.tryTake()
+                            .filter(view -> view.health().isHealthy())
+                            .isPresent());
+        }
+        Report report = report(survey.take());
+        System.out.println(json ? Json.line(report) : text(report));
+        return wait == null || report.healthy() ? 0 : CommandFailure.REFUSED;
+    }
+
+    private static Report report(ClusterView view) {
+        ClusterHealth health = view.health();
+        return new Report(
+                health.isHealthy(),
+                view.map().clusterId(),
+                view.map().groups().size() - 1,
+                health.nodes().stream()
+                        .map(node -> row(node, view.statuses().get(node.member().id())))
+                        .toList(),
+                health.problems(),
+                health.stuckGroups().stream()
+                        .map(stuck -> new Stuck(stuck.group(), view.addressesOf(stuck.waitingFor()), stuck.advice()))
+                        .toList());
+    }
+
+    private static NodeRow row(ClusterHealth.NodeSummary node, @Nullable NodeStatus status) {
+        Member member = node.member();
+        return new NodeRow(
+                member.id(),
+                member.address(),
+                member.resp(),
+                member.http(),
+                member.zone(),
+                member.state().name().toLowerCase(Locale.ROOT),
+                node.answered(),
+                status != null && status.full(),
+                node.replicas(),
+                node.primaries());
+    }
+
+    private static String text(Report report) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Cluster %s, with %d groups, is %s."
+                .formatted(report.clusterId(), report.groups(), report.healthy() ? "healthy" : "not healthy"));
+        report.problems().forEach(problem -> lines.add("  " + problem));
+        int width = report.nodes().stream()
+                .mapToInt(node -> node.address().length())
+                .max()
+                .orElse(1);
+        String columns = "%4s  %-" + width + "s  %-14s  %8s  %9s  %s";
+        lines.add("");
+        lines.add(columns.formatted("NODE", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "ZONE"));
+        for (NodeRow node : report.nodes()) {
+            String zone = node.zone().replaceAll("\\p{Cntrl}", "?");
+            lines.add(columns.formatted(node.id(), node.address(), state(node), node.replicas(), node.primaries(), zone)
+                    .stripTrailing());
+        }
+        for (String advice :
+                report.stuck().stream().map(Stuck::advice).distinct().toList()) {
+            List<String> groups = report.stuck().stream()
+                    .filter(stuck -> stuck.advice().equals(advice))
+                    .map(stuck ->
+                            stuck.group() == Slots.DIRECTORY ? stuck.group() + " (the directory)" : "" + stuck.group())
+                    .toList();
+            lines.add("");
+            lines.add("Stuck: " + (groups.size() == 1 ? "group " : "groups ") + String.join(", ", groups));
+            lines.add("  " + advice);
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String state(NodeRow node) {
+        String liveness = !node.up() ? "down" : node.full() ? "full" : "up";
+        return node.state().equals("active") ? liveness : liveness + ", " + node.state();
+    }
+}

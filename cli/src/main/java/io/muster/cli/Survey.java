@@ -1,0 +1,121 @@
+package io.muster.cli;
+
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.node.NodeStatus;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Joining;
+import io.muster.placement.Member;
+import io.muster.placement.SystemTypes;
+import io.muster.protocol.Operation;
+import io.muster.server.net.Address;
+import io.muster.state.Slots;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** Asks every node of a cluster how it is, all at once. It needs neither the directory nor any majority. */
+public final class Survey {
+    public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
+
+    private final List<String> seeds;
+    private final Supplier<Muster.Builder> clients;
+    private final Duration timeout;
+
+    /** A node that takes longer than {@code timeout} counts as down. */
+    public Survey(List<String> seeds, Supplier<Muster.Builder> clients, Duration timeout) {
+        this.seeds = seeds;
+        this.clients = clients;
+        this.timeout = timeout;
+    }
+
+    /** Throws {@link CommandFailure} if none of the given nodes answers. */
+    public ClusterView take() {
+        return tryTake().orElseThrow(() -> CommandFailure.noAnswer("no node answers at " + String.join(", ", seeds)));
+    }
+
+    public Optional<ClusterView> tryTake() {
+        return firstMap().map(first -> {
+            Map<Integer, NodeStatus> statuses = new ConcurrentSkipListMap<>();
+            askMembers(first, first.members(), statuses);
+            ClusterMap newest = newestMap(new ClusterView(first, statuses));
+            Set<String> asked =
+                    new HashSet<>(first.members().stream().map(Member::address).toList());
+            askMembers(
+                    newest,
+                    newest.members().stream()
+                            .filter(member -> !asked.contains(member.address()))
+                            .toList(),
+                    statuses);
+            return new ClusterView(newest, statuses);
+        });
+    }
+
+    /** A client that talks to this node and no other. */
+    Muster clientOf(String address) {
+        return clients.get().addresses(address).pinned().deadline(timeout).build();
+    }
+
+    private Optional<ClusterMap> firstMap() {
+        CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
+        CompletableFuture<?>[] all = seeds.stream()
+                .map(seed -> CompletableFuture.runAsync(
+                        () -> mapAt(seed, Operation.NODE_TYPE).ifPresent(map -> first.complete(Optional.of(map))),
+                        Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.anyOf(first, CompletableFuture.allOf(all)).join();
+        return first.getNow(Optional.empty());
+    }
+
+    /** Only the directory's own map is sure to show a join or a drain that has just been acknowledged. */
+    private ClusterMap newestMap(ClusterView view) {
+        ClusterMap known = view.map();
+        return Optional.ofNullable(known.addressOf(view.health().primaryOf(Slots.DIRECTORY)))
+                .flatMap(primary -> mapAt(primary, SystemTypes.CLUSTER))
+                .or(() -> view.statuses().values().stream()
+                        .filter(status -> status.mapVersion() > known.version())
+                        .max(Comparator.comparingLong(NodeStatus::mapVersion))
+                        .map(status -> known.addressOf(status.node()))
+                        .flatMap(address -> mapAt(address, Operation.NODE_TYPE)))
+                .orElse(known);
+    }
+
+    private void askMembers(ClusterMap map, List<Member> members, Map<Integer, NodeStatus> statuses) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            members.forEach(member -> threads.execute(() -> read(member.address(), Operation.NODE_TYPE, "status")
+                    .filter(answer -> answer.clusterId().equals(map.clusterId()))
+                    .map(answer -> NodeStatus.decode(answer.bytes()))
+                    .filter(status -> status.node() == member.id())
+                    .ifPresent(status -> statuses.put(member.id(), status))));
+        }
+    }
+
+    private Optional<ClusterMap> mapAt(String address, String type) {
+        return read(address, type, "map").map(answer -> ClusterMap.decode(answer.bytes()));
+    }
+
+    private record Answer(String clusterId, byte[] bytes) {}
+
+    private Optional<Answer> read(String address, String type, String method) {
+        try (Socket probe = new Socket();
+                Muster node = clientOf(address)) {
+            // A client would keep trying a closed port until its deadline.
+            probe.connect(Address.parse(address).resolve(), Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
+            return Optional.ofNullable((byte[]) node.read(type, Joining.NAME, method))
+                    .map(bytes -> new Answer(node.clusterId().orElseThrow(), bytes));
+        } catch (IOException | MusterException _) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.muster.server;
+
+import io.muster.node.Seat;
+import io.muster.server.net.Fatal;
+import io.muster.storage.FileDisk;
+import io.muster.storage.LogStore;
+import io.muster.storage.Store;
+import io.muster.storage.StoreSettings;
+import io.muster.storage.StoreThreads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node's locked and loaded folder, and the threads that write to it. */
+final class DataFolder implements AutoCloseable {
+    private final ExecutorService logWriter = writer("log");
+    private final ExecutorService snapshotWriter = writer("snapshots");
+    private final FileDisk disk;
+    private final Store store;
+    private final Store.Contents contents;
+
+    /** {@code caller} runs tasks on the thread that will use the store. */
+    DataFolder(Path path, Executor caller) {
+        try {
+            disk = new FileDisk(path);
+            StoreThreads threads = new StoreThreads(logWriter, snapshotWriter, caller, Fatal::halt);
+            store = new LogStore(disk, StoreSettings.defaults(), threads, new SecureRandom());
+            contents = store.load();
+        } catch (FileSystemException e) {
+            throw new StartFailure("cannot use " + path + " as a data folder: " + e);
+        } catch (IOException | UncheckedIOException e) {
+            throw new StartFailure(String.valueOf(e.getMessage()));
+        }
+    }
+
+    Store store() {
+        return store;
+    }
+
+    Store.Contents contents() {
+        return contents;
+    }
+
+    /** Null for a blank folder. */
+    @Nullable
+    Seat seat() {
+        return Seat.load(contents);
+    }
+
+    @Override
+    public void close() throws IOException {
+        logWriter.close();
+        snapshotWriter.close();
+        disk.close();
+    }
+
+    /** The store's tasks submit further ones, which are dropped once it is closing. */
+    private static ExecutorService writer(String name) {
+        return new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform()
+                        .name(name)
+                        .daemon()
+                        .uncaughtExceptionHandler((_, failure) -> Fatal.halt(failure))
+                        .factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+    }
+}

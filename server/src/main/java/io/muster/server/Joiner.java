@@ -1,0 +1,96 @@
+package io.muster.server;
+
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.node.Seat;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Joining;
+import io.muster.placement.Member;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.server.net.Address;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds a blank node its seat in a running cluster. It waits for as long as that takes, and never founds one. */
+final class Joiner {
+    private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
+    private static final Duration DEADLINE = Duration.ofSeconds(2);
+    private static final Duration PAUSE = Duration.ofMillis(200);
+
+    private final ServerSettings settings;
+    private final String address;
+
+    Joiner(ServerSettings settings) {
+        this.settings = settings;
+        address = settings.whereabouts().address().toString();
+    }
+
+    Seat join() {
+        for (int attempt = 0; ; attempt++) {
+            try (Muster member = clientOf(settings.join())) {
+                Joining joined = askThrough(member);
+                LOG.info("Joined cluster {} as node {}", joined.map().clusterId(), joined.node());
+                return new Seat(joined.node(), joined.map());
+            } catch (MusterException e) {
+                if (List.of(Status.DENIED, Status.BAD_ARGUMENT, Status.FAILED).contains(e.status())) {
+                    throw new StartFailure("the cluster refused this node: " + e.getMessage());
+                }
+                if (Integer.bitCount(attempt) <= 1) {
+                    LOG.info("Waiting to join through {}: {}", settings.join(), e.getMessage());
+                }
+                LockSupport.parkNanos(PAUSE.toNanos());
+            }
+        }
+    }
+
+    private Joining askThrough(Muster member) {
+        ClusterMap map = mapOf(member);
+        if (settings.clusterId() != null && !settings.clusterId().equals(map.clusterId())) {
+            throw new StartFailure(member.node().orElse("the node to join") + " belongs to cluster " + map.clusterId()
+                    + ", not " + settings.clusterId());
+        }
+        Member before = map.memberAt(address);
+        if (before != null && !address.equals(settings.listen().toString())) {
+            checkNobodyAnswersForUs();
+        }
+        Object[] arguments =
+                Joining.arguments(settings.whereabouts().asMember(0, before)).toArray();
+        try {
+            return Joining.fromResult(member.call(Joining.TYPE, Joining.NAME, Joining.METHOD, arguments));
+        } catch (MusterException e) {
+            // The directory may be waiting for this very node, which it knows by its address.
+            Joining former = Joining.fromMap(map, address);
+            if (former == null || e.status() == Status.DENIED) {
+                throw e;
+            }
+            return former;
+        }
+    }
+
+    /** A mistyped address must not give this node the id of one that is running. */
+    private void checkNobodyAnswersForUs() {
+        try (Muster other = clientOf(List.of(settings.whereabouts().address()))) {
+            mapOf(other);
+        } catch (MusterException _) {
+            return;
+        }
+        throw new StartFailure("another node is running at the advertised address " + address);
+    }
+
+    private static ClusterMap mapOf(Muster node) {
+        return ClusterMap.decode((byte[]) Objects.requireNonNull(node.read(Operation.NODE_TYPE, "self", "map")));
+    }
+
+    private static Muster clientOf(List<Address> addresses) {
+        return Muster.builder()
+                .addresses(addresses.stream().map(Address::toString).toList())
+                .pinned()
+                .deadline(DEADLINE)
+                .build();
+    }
+}

@@ -1,0 +1,166 @@
+package io.muster.server;
+
+import io.muster.node.Node;
+import io.muster.node.NodeSettings;
+import io.muster.node.Seat;
+import io.muster.node.Surroundings;
+import io.muster.node.relay.Role;
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.ObjectType;
+import io.muster.placement.HousekeepingSettings;
+import io.muster.placement.Member;
+import io.muster.placement.SystemTypes;
+import io.muster.server.client.ClientMemory;
+import io.muster.server.client.RelayHost;
+import io.muster.server.net.EventThread;
+import io.muster.server.net.Transport;
+import io.muster.server.peer.PeerNetwork;
+import io.muster.state.GroupStates;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGeneratorFactory;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node on real sockets, threads and files. It owns its process, which should exit once the node has stopped. */
+public final class Server implements PeerNetwork.Receiver {
+    private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+    private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory();
+    private static final long HAND_OVER_SECONDS = 10;
+
+    private final EventThread nodeThread;
+    private final PeerNetwork peers;
+    private final Node node;
+    private final CompletableFuture<Void> removed = new CompletableFuture<>();
+    private final CompletableFuture<Void> readyToStop = new CompletableFuture<>();
+    private boolean stopping;
+
+    private Server(ServerSettings settings, Seat seat, DataFolder folder, EventThread nodeThread, Transport transport) {
+        this.nodeThread = nodeThread;
+        PeerNetwork.Identity identity = new PeerNetwork.Identity(
+                seat.map().clusterId(), seat.node(), settings.whereabouts().address());
+        peers = new PeerNetwork(identity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
+        Member self = settings.whereabouts().asMember(seat.node(), seat.map().member(seat.node()));
+        List<ObjectType> types = Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
+                .toList();
+        byte[] seed = new byte[32];
+        new SecureRandom().nextBytes(seed);
+        Surroundings surroundings = new Surroundings(
+                self,
+                folder.store(),
+                peers,
+                nodeThread,
+                System::nanoTime,
+                RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
+                new GroupStates(types, GroupStates.DEFAULT_FORGET_AFTER_MILLIS));
+        NodeSettings nodeSettings = NodeSettings.defaults(MEMORY_BYTES)
+                .withHousekeeping(HousekeepingSettings.defaults()
+                        .withGraceMillis(settings.repairAfter().toMillis()));
+        node = new Node(seat, folder.contents(), nodeSettings, surroundings);
+    }
+
+    /** Returns once the node serves, or throws {@link StartFailure}. A blank node waits here until it has joined. */
+    public static Server start(ServerSettings settings) {
+        Transport transport = Transport.best();
+        EventThread nodeThread = new EventThread("node", transport);
+        DataFolder folder = new DataFolder(settings.data(), nodeThread);
+        Listener listener = new Listener(settings.listen(), transport, Descriptors.ofThisProcess());
+        Seat seat = takeSeat(settings, folder, listener);
+        Server server = new Server(settings, seat, folder, nodeThread, transport);
+        List<RelayHost> relays = server.startThreads(settings.threads(), transport);
+        listener.serve(relays, server.peers);
+        LOG.info(
+                "Node {} of cluster {} listens on {} ({}; relays: {})",
+                seat.node(),
+                seat.map().clusterId(),
+                settings.listen(),
+                transport.name(),
+                relays.size());
+        return server;
+    }
+
+    /** Blocks until the node learns that it was removed from its cluster. */
+    public void awaitRemoval() {
+        removed.join();
+    }
+
+    /** Hands over the node's primaries and moves its clients on. Waits a bounded time for that. */
+    public void stop() {
+        LOG.info("Stopping");
+        nodeThread.execute(() -> {
+            stopping = true;
+            node.beginShutdown();
+        });
+        readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
+        LOG.info("Stopped");
+    }
+
+    @Override
+    public void receive(int peer, byte[] packet) {
+        node.receive(peer, packet);
+    }
+
+    @Override
+    public void linkClosed(int peer) {
+        node.linkClosed(peer);
+    }
+
+    private static Seat takeSeat(ServerSettings settings, DataFolder folder, Listener listener) {
+        Seat seat = folder.seat();
+        if (seat == null) {
+            if (settings.join().isEmpty()) {
+                throw new StartFailure(settings.data() + " belongs to no cluster: give --join with a member's address,"
+                        + " or create a new cluster with `muster init`");
+            }
+            listener.bind();
+            seat = new Joiner(settings).join();
+            seat.join(folder.store());
+            folder.store().flush();
+        } else if (settings.clusterId() != null
+                && !settings.clusterId().equals(seat.map().clusterId())) {
+            throw new StartFailure("the data folder " + settings.data() + " belongs to another cluster: "
+                    + seat.map().clusterId() + ", not " + settings.clusterId());
+        }
+        return seat;
+    }
+
+    private List<RelayHost> startThreads(ServerSettings.Threads counts, Transport transport) {
+        List<EventThread> threads = new ArrayList<>();
+        for (int i = 0; i < counts.relayThreads(); i++) {
+            threads.add(new EventThread("relay-" + i, transport));
+        }
+        ClientMemory memory = new ClientMemory(MEMORY_BYTES);
+        List<RelayHost> relays = new ArrayList<>();
+        threads.forEach(thread -> relays.add(hostRelay(thread, memory)));
+        if (counts.relayOnNodeThread() || relays.isEmpty()) {
+            relays.add(hostRelay(nodeThread, memory));
+        }
+        peers.deliverTo(this);
+        nodeThread.afterEachBatch(this::turn);
+        nodeThread.every(Node.TICK_MILLIS, () -> {});
+        nodeThread.start();
+        threads.forEach(EventThread::start);
+        return relays;
+    }
+
+    private RelayHost hostRelay(EventThread thread, ClientMemory memory) {
+        RelayHost host = new RelayHost(node.newRelay(thread), thread, memory, _ -> Role.OPERATOR);
+        thread.afterEachBatch(host::turn);
+        return host;
+    }
+
+    private boolean turn() {
+        boolean again = node.turn();
+        if (stopping && node.isReadyToStop()) {
+            readyToStop.complete(null);
+        }
+        if (node.isRemoved()) {
+            removed.complete(null);
+        }
+        return again;
+    }
+}

@@ -1,0 +1,39 @@
+package io.muster.server;
+
+import io.muster.server.net.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operator says about one node.
+ *
+ * @param join members to ask for a place, if the data folder is blank
+ * @param clusterId if given, the node refuses to be part of any other cluster
+ * @param repairAfter how long a peer may be silent before its replicas are rebuilt elsewhere
+ */
+public record ServerSettings(
+        Path data,
+        Address listen,
+        Whereabouts whereabouts,
+        List<Address> join,
+        @Nullable String clusterId,
+        Duration repairAfter,
+        Threads threads) {
+
+    /**
+     * Where the relays run.
+     *
+     * @param relayThreads how many threads do nothing but relay
+     * @param relayOnNodeThread whether the node thread hosts one more relay
+     */
+    public record Threads(int relayThreads, boolean relayOnNodeThread) {
+        private static final int MAX_DEFAULT_RELAY_THREADS = 15;
+
+        /** One busy thread for each core. With one or two cores, the node thread must take its share of the clients. */
+        public static Threads forCores(int cores) {
+            return new Threads(Math.min(cores - 1, MAX_DEFAULT_RELAY_THREADS), cores <= 2);
+        }
+    }
+}

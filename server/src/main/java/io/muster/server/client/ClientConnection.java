@@ -1,0 +1,206 @@
+package io.muster.server.client;
+
+import io.muster.node.relay.Connection;
+import io.muster.node.relay.Session;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import io.muster.server.net.FrameReader;
+import io.muster.server.net.Outbox;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins a client's socket to its session in the relay. A client that does not read its replies is not read from, and
+ * one that holds memory without making progress is closed; it loses nothing, as it can send its calls again. Owned by
+ * the relay's thread.
+ */
+final class ClientConnection extends FrameReader implements Connection {
+    /** A half-received frame up to this size is not worth counting. */
+    private static final int SMALL_FRAME_BYTES = 16 << 10;
+
+    /** Written at once, so that a big value sent to thousands is not held thousands of times until the turn ends. */
+    private static final int EAGER_WRITE_BYTES = 16 << 10;
+
+    private static final long WATCH_MILLIS = 1000;
+    private static final int PROGRESS_BYTES = 16 << 10;
+    private static final int PATIENCE_WATCHES = 15;
+    private static final int PATIENCE_WATCHES_WHEN_SCARCE = 2;
+
+    private final RelayHost host;
+    private final ClientMemory memory;
+    private final Outbox outbox = new Outbox();
+    private final Session session;
+    private boolean awaitsFlush;
+    private boolean awaitsMemory;
+    private int reservedBytes;
+    private long backlogBytes;
+    private long transferredBytes;
+    private boolean watched;
+
+    ClientConnection(Channel channel, RelayHost host, ClientMemory memory, Function<Connection, Session> open) {
+        super(channel, Limits.MAX_FRAME_BYTES);
+        this.host = host;
+        this.memory = memory;
+        session = open.apply(this);
+    }
+
+    @Override
+    protected byte @Nullable [] arrayFor(int length, boolean arrived) {
+        if (arrived && length <= host.scratch().length) {
+            return host.scratch();
+        }
+        if (length > SMALL_FRAME_BYTES) {
+            if (!host.mayReserve(this) || !memory.halfReceived().tryTake(length)) {
+                awaitMemory();
+                return null;
+            }
+            reservedBytes = length;
+            watch();
+        }
+        if (awaitsMemory) {
+            awaitsMemory = false;
+            host.stopWaiting(this);
+            readIfAble();
+        }
+        return new byte[length];
+    }
+
+    @Override
+    protected void onFrame(byte[] bytes, int length) {
+        transferredBytes += length;
+        releaseReservation();
+        session.receive(bytes, 0, length);
+    }
+
+    @Override
+    protected void onOversizeFrame(long length) {
+        outbox.flushTo(channel());
+        refuse(Status.TOO_LARGE, "a frame of " + length + " bytes is over the limit of " + Limits.MAX_FRAME_BYTES);
+    }
+
+    @Override
+    protected void onClosed() {
+        host.stopWaiting(this);
+        releaseReservation();
+        outbox.discard();
+        memory.unsent().giveBack(backlogBytes);
+        backlogBytes = 0;
+        session.closed();
+    }
+
+    @Override
+    public void send(byte[] frames, int length) {
+        if (isEnding() || !channel().isActive()) {
+            return;
+        }
+        outbox.add(frames, length);
+        if (outbox.bytes() >= EAGER_WRITE_BYTES) {
+            write();
+        } else if (!awaitsFlush) {
+            awaitsFlush = true;
+            host.flushSoon(this);
+        }
+    }
+
+    @Override
+    public void close() {
+        outbox.flushTo(channel());
+        end();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel().isWritable()) {
+            countBacklog();
+        }
+    }
+
+    void flush() {
+        awaitsFlush = false;
+        if (outbox.bytes() > 0) {
+            write();
+        }
+    }
+
+    /** Tries again to find room for the frame that is waiting. */
+    void retryFrame() {
+        if (isEnding()) {
+            host.stopWaiting(this);
+        }
+        resume();
+    }
+
+    private void write() {
+        transferredBytes += outbox.bytes();
+        outbox.flushTo(channel());
+        countBacklog();
+    }
+
+    private void countBacklog() {
+        long backlog = channel().isActive() ? channel().bytesBeforeWritable() : 0;
+        if (backlog == backlogBytes) {
+            return;
+        }
+        if (backlog < backlogBytes) {
+            memory.unsent().giveBack(backlogBytes - backlog);
+        } else if (!memory.unsent().tryTake(backlog - backlogBytes)) {
+            channel().close();
+            return;
+        }
+        backlogBytes = backlog;
+        readIfAble();
+        watch();
+    }
+
+    private void awaitMemory() {
+        awaitsMemory = true;
+        host.startWaiting(this);
+        readIfAble();
+    }
+
+    private void readIfAble() {
+        channel().config().setAutoRead(isEnding() || (!awaitsMemory && backlogBytes == 0));
+    }
+
+    private void releaseReservation() {
+        if (reservedBytes > 0) {
+            memory.halfReceived().giveBack(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
+    private boolean holdsMemory() {
+        return reservedBytes > 0 || backlogBytes > 0;
+    }
+
+    private long progress() {
+        return transferredBytes + filled() - backlogBytes;
+    }
+
+    private void watch() {
+        if (!watched && holdsMemory()) {
+            watched = true;
+            checkLater(progress(), 1);
+        }
+    }
+
+    private void checkLater(long progressBefore, int watches) {
+        host.thread().after(WATCH_MILLIS, () -> {
+            countBacklog();
+            boolean scarce = reservedBytes > 0
+                    ? memory.halfReceived().isScarce()
+                    : memory.unsent().isScarce();
+            if (!holdsMemory()) {
+                watched = false;
+            } else if (progress() - progressBefore >= PROGRESS_BYTES) {
+                checkLater(progress(), 1);
+            } else if (watches < (scarce ? PATIENCE_WATCHES_WHEN_SCARCE : PATIENCE_WATCHES)) {
+                checkLater(progressBefore, watches + 1);
+            } else {
+                channel().close();
+            }
+        });
+    }
+}

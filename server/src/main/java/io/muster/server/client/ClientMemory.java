@@ -1,0 +1,47 @@
+package io.muster.server.client;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Bounds what all the clients' connections of a node hold in memory. Shared by the relay threads. */
+public final class ClientMemory {
+    private static final long LEAST_BYTES = 40 << 20;
+
+    private final Allowance halfReceived;
+    private final Allowance unsent;
+
+    public ClientMemory(long memoryBytes) {
+        halfReceived = new Allowance(Math.max(LEAST_BYTES, memoryBytes / 8));
+        unsent = new Allowance(Math.max(LEAST_BYTES, memoryBytes / 4));
+    }
+
+    /** For large frames that are still arriving. A frame that finds no room waits in its socket. */
+    Allowance halfReceived() {
+        return halfReceived;
+    }
+
+    /** For replies that their socket would not take yet. A connection that finds no room is closed. */
+    Allowance unsent() {
+        return unsent;
+    }
+
+    static final class Allowance {
+        private final long limit;
+        private final AtomicLong taken = new AtomicLong();
+
+        private Allowance(long limit) {
+            this.limit = limit;
+        }
+
+        boolean tryTake(long bytes) {
+            return taken.getAndUpdate(before -> before + bytes <= limit ? before + bytes : before) + bytes <= limit;
+        }
+
+        void giveBack(long bytes) {
+            taken.addAndGet(-bytes);
+        }
+
+        boolean isScarce() {
+            return taken.get() > limit / 2;
+        }
+    }
+}

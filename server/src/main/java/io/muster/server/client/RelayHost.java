@@ -1,0 +1,95 @@
+package io.muster.server.client;
+
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.server.net.EventThread;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one relay and its clients' connections on a thread. */
+public final class RelayHost {
+    /** The most that one read takes from a client. Netty's per-thread caches keep buffers up to this size. */
+    public static final int READ_BYTES = 32 << 10;
+
+    private final Relay relay;
+    private final EventThread thread;
+    private final ClientMemory memory;
+    private final Function<String, @Nullable Role> authenticate;
+    private final byte[] scratch = new byte[READ_BYTES];
+    private final List<ClientConnection> unflushed = new ArrayList<>();
+    private final SequencedSet<ClientConnection> awaitingMemory = new LinkedHashSet<>();
+    private boolean tickDue;
+
+    public RelayHost(
+            Relay relay, EventThread thread, ClientMemory memory, Function<String, @Nullable Role> authenticate) {
+        this.relay = relay;
+        this.thread = thread;
+        this.memory = memory;
+        this.authenticate = authenticate;
+    }
+
+    public EventThread thread() {
+        return thread;
+    }
+
+    /** Puts a client's connection in place of the handler that read its first frame. */
+    public void adopt(Channel channel, ChannelHandler greeter, byte[] hello, int length) {
+        ClientConnection connection =
+                new ClientConnection(channel, this, memory, socket -> relay.open(socket, authenticate));
+        channel.pipeline().replace(greeter, null, connection);
+        connection.onFrame(hello, length);
+    }
+
+    /** The relay's turn, then one write for each connection that has replies. Never wants another at once. */
+    public boolean turn() {
+        admitWaitingFrames();
+        relay.turn();
+        for (int i = 0; i < unflushed.size(); i++) {
+            unflushed.get(i).flush();
+        }
+        unflushed.clear();
+        if (!tickDue && (relay.hasPending() || !awaitingMemory.isEmpty())) {
+            tickDue = true;
+            thread.after(Relay.TICK_MILLIS, () -> tickDue = false);
+        }
+        return false;
+    }
+
+    private void admitWaitingFrames() {
+        for (int left = awaitingMemory.size(); left > 0 && !awaitingMemory.isEmpty(); left--) {
+            ClientConnection first = awaitingMemory.getFirst();
+            first.retryFrame();
+            if (!awaitingMemory.isEmpty() && awaitingMemory.getFirst() == first) {
+                return;
+            }
+        }
+    }
+
+    /** Large frames get their memory in order of arrival, so that the largest are not starved. */
+    boolean mayReserve(ClientConnection connection) {
+        return awaitingMemory.isEmpty() || awaitingMemory.getFirst() == connection;
+    }
+
+    void startWaiting(ClientConnection connection) {
+        awaitingMemory.add(connection);
+    }
+
+    void stopWaiting(ClientConnection connection) {
+        awaitingMemory.remove(connection);
+    }
+
+    void flushSoon(ClientConnection connection) {
+        unflushed.add(connection);
+    }
+
+    /** Holds a frame that arrived whole, for as long as the relay takes to copy it. */
+    byte[] scratch() {
+        return scratch;
+    }
+}
