@@ -11,5 +11,6 @@
   <description>Trains a random forest through the public client.</description>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId></dependency>
   </dependencies>
 </project>

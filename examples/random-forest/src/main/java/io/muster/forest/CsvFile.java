@@ -1,0 +1,123 @@
+package io.muster.forest;
+
+import java.util.List;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.stream.IntStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import java.math.BigDecimal;
+
+/** Reads a table from a CSV file. The header, and with it the separator, is found by the label column's name. */
+public final class CsvFile {
+    private static final String SEPARATORS = ",;\t|";
+    private static final int ROWS_SEARCHED_FOR_HEADER = 20;
+
+    private final List<String> header;
+    private final int labelColumn;
+    private final int[] featureColumns;
+    private final Table table = new Table(new ArrayList<>(), new ArrayList<>());
+
+    private CsvFile(List<String> header, String label) {
+        this.header = header;
+        int[] matches = IntStream.range(0, header.size()).filter(i -> header.get(i).equalsIgnoreCase(label)).toArray();
+        if (matches.length > 1) {
+            throw new IllegalArgumentException(matches.length + " columns are called '" + label + "': rename all but one");
+        }
+        labelColumn = matches[0];
+        // A column with no name is a margin, or the row numbers that R and pandas write.
+        featureColumns = IntStream.range(0, header.size())
+                .filter(i -> i != labelColumn && !header.get(i).isEmpty())
+                .toArray();
+    }
+
+    /** Throws {@link IllegalArgumentException}, naming the cause, if the file is not such a table. */
+    public static Table read(Path file, String label) {
+        try {
+            return parse(Files.readString(file).replaceFirst("^\uFEFF", ""), label.strip());
+        } catch (NoSuchFileException e) {
+            throw new IllegalArgumentException(file + " does not exist", e);
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(file + " is not UTF-8 text: save it as CSV UTF-8", e);
+        } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+            throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static Table parse(String text, String label) throws IOException {
+        for (char separator : SEPARATORS.toCharArray()) {
+            CSVFormat format = CSVFormat.DEFAULT.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+            if (hasHeader(text, format, label)) {
+                return parse(text, format, label);
+            }
+        }
+        throw new IllegalArgumentException("found no header with a column called '" + label
+                + "' and others, separated by commas, semicolons, tabs or bars. The file starts: "
+                + shortened(text.strip().lines().findFirst().orElse("(nothing)")));
+    }
+
+    private static boolean hasHeader(String text, CSVFormat format, String label) throws IOException {
+        // Quotes look misplaced when the separator is the wrong one, which is no fault of the file's.
+        CSVFormat lenient = format.builder().setTrailingData(true).setLenientEof(true).get();
+        try (CSVParser parser = CSVParser.parse(text, lenient)) {
+            return parser.stream().limit(ROWS_SEARCHED_FOR_HEADER).anyMatch(record -> isHeader(cells(record), label));
+        }
+    }
+
+    private static Table parse(String text, CSVFormat format, String label) throws IOException {
+        try (CSVParser parser = CSVParser.parse(text, format)) {
+            Iterator<List<String>> rows = parser.stream().map(CsvFile::cells).dropWhile(cells -> !isHeader(cells, label)).iterator();
+            CsvFile csv = new CsvFile(rows.next(), label);
+            rows.forEachRemaining(cells -> csv.add(cells, parser.getCurrentLineNumber()));
+            return csv.table;
+        }
+    }
+
+    private static List<String> cells(CSVRecord record) {
+        return record.stream().map(cell -> cell.replace('\u00A0', ' ').strip()).toList();
+    }
+
+    private static boolean isHeader(List<String> cells, String label) {
+        return cells.stream().anyMatch(label::equalsIgnoreCase)
+                && cells.stream().filter(cell -> !cell.isEmpty()).count() > 1;
+    }
+
+    private void add(List<String> cells, long line) {
+        if (cells.stream().allMatch(String::isBlank) || cells.equals(header)) {
+            return;
+        }
+        int needed = Math.max(labelColumn, featureColumns[featureColumns.length - 1]) + 1;
+        if (cells.size() < needed || cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+            throw new IllegalArgumentException(
+                    "line " + line + " has " + cells.size() + " cells, but the header has " + header.size());
+        }
+        if (cells.get(labelColumn).isEmpty()) {
+            throw new IllegalArgumentException("line " + line + " has no label: fill it in or remove the line");
+        }
+        table.rows().add(Arrays.stream(featureColumns).mapToDouble(column -> number(cells, column, line)).toArray());
+        table.labels().add(cells.get(labelColumn));
+    }
+
+    private double number(List<String> cells, int column, long line) {
+        try {
+            // Unlike Double.parseDouble, this refuses NaN, "7d" and "0x1p3".
+            return new BigDecimal(cells.get(column)).doubleValue();
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("line " + line + " has '" + shortened(cells.get(column)) + "' in column '"
+                    + header.get(column) + "', but every feature must be a number written like -1234.5", e);
+        }
+    }
+
+    private static String shortened(String text) {
+        String printable = text.substring(0, Math.min(text.length(), 200)).replaceAll("\\p{Cntrl}", " ");
+        return text.length() > 200 ? printable + "..." : printable;
+    }
+}

@@ -1,0 +1,108 @@
+package io.muster.forest;
+
+import java.util.List;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+
+/** A table with its features cut into bins and its labels numbered. Every fifth row is held out from training. */
+public final class Dataset {
+    private static final int MAX_BINS = 64;
+    private static final int MAX_CLASSES = 1000;
+    private static final int HELD_OUT_EVERY = 5;
+
+    /** A row's bin for each feature, and the number of its label. */
+    record Row(byte[] bins, int label) {}
+
+    private final List<Row> training = new ArrayList<>();
+    private final List<Row> heldOut = new ArrayList<>();
+    private final double[][] upperEdges;
+    private final int classes;
+
+    public Dataset(Table table) {
+        int size = table.rows().size();
+        if (size < HELD_OUT_EVERY) {
+            throw new IllegalArgumentException("the data has " + size + " rows, and needs at least " + HELD_OUT_EVERY);
+        }
+        List<String> labels = table.labels().stream().distinct().sorted().toList();
+        classes = labels.size();
+        if (classes < 2 || classes > MAX_CLASSES) {
+            throw new IllegalArgumentException(
+                    "the label column must have 2 to " + MAX_CLASSES + " different values, but has " + classes);
+        }
+        upperEdges = new double[table.rows().getFirst().length][];
+        Arrays.setAll(upperEdges, feature -> edges(table, feature));
+        for (int row = 0; row < size; row++) {
+            int label = Collections.binarySearch(labels, table.labels().get(row));
+            (isHeldOut(row) ? heldOut : training).add(new Row(binsOf(table.rows().get(row)), label));
+        }
+    }
+
+    List<Row> training() {
+        return training;
+    }
+
+    List<Row> heldOut() {
+        return heldOut;
+    }
+
+    int features() {
+        return upperEdges.length;
+    }
+
+    int bins(int feature) {
+        return upperEdges[feature].length + 1;
+    }
+
+    int classes() {
+        return classes;
+    }
+
+    /** Tells apart data that two machines should not train on together. */
+    long checksum() {
+        CRC32C checksum = new CRC32C();
+        for (Row row : training) {
+            checksum.update(row.bins);
+            checksum.update(row.label);
+        }
+        return checksum.getValue();
+    }
+
+    @Override
+    public String toString() {
+        return training.size() + " training rows, " + features() + " features and " + classes + " classes";
+    }
+
+    private static boolean isHeldOut(int row) {
+        return (row + 1) % HELD_OUT_EVERY == 0;
+    }
+
+    /** One bin for each value if there are few, and otherwise bins with about equal numbers of rows. */
+    private static double[] edges(Table table, int feature) {
+        double[] values = IntStream.range(0, table.rows().size())
+                .filter(row -> !isHeldOut(row))
+                .mapToDouble(row -> table.rows().get(row)[feature])
+                .sorted()
+                .toArray();
+        double[] distinct = Arrays.stream(values).distinct().limit(MAX_BINS + 1).toArray();
+        if (distinct.length <= MAX_BINS) {
+            return Arrays.copyOf(distinct, distinct.length - 1);
+        }
+        return LongStream.range(1, MAX_BINS)
+                .mapToDouble(bin -> values[(int) (bin * values.length / MAX_BINS)])
+                .distinct()
+                .toArray();
+    }
+
+    private byte[] binsOf(double[] values) {
+        byte[] bins = new byte[values.length];
+        for (int feature = 0; feature < bins.length; feature++) {
+            int found = Arrays.binarySearch(upperEdges[feature], values[feature]);
+            bins[feature] = (byte) (found < 0 ? ~found : found);
+        }
+        return bins;
+    }
+}

@@ -1,0 +1,92 @@
+package io.muster.forest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+/**
+ * Everything that decides a forest, and the two steps that grow a tree by a level: count, then split. Each random
+ * choice follows from the seed and what it is for, and counts are integers, so it cannot matter who takes which step.
+ */
+public record Recipe(Dataset data, int trees, int depth, long seed) {
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    private static final double ONE_OVER_E = StrictMath.exp(-1);
+
+    public Forest trainInOneProcess() {
+        return new Forest(IntStream.range(0, trees).parallel().mapToObj(this::trainTree).toList());
+    }
+
+    private Tree trainTree(int number) {
+        Tree tree = seedling();
+        for (int level = 0; level < depth; level++) {
+            tree = split(number, tree, count(number, tree, 0, 1));
+        }
+        return tree;
+    }
+
+    Tree seedling() {
+        return Tree.seedling(data.classes());
+    }
+
+    /** Counts one of {@code shards} shares of the rows into a histogram for each leaf that may be split. */
+    Map<Integer, long[]> count(int number, Tree tree, int shard, int shards) {
+        Map<Integer, Histogram> histograms = new HashMap<>();
+        List<Dataset.Row> rows = data.training();
+        for (int index = shard; index < rows.size(); index += shards) {
+            int weight = bootstrapWeight(number, index);
+            int node = tree.route(rows.get(index));
+            if (weight > 0 && tree.canSplit(node)) {
+                histograms.computeIfAbsent(node, _ -> emptyHistogram(number, tree, node)).add(rows.get(index), weight);
+            }
+        }
+        return histograms.entrySet().stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cells()));
+    }
+
+    /** Grows the tree by a level, from the sums of all shards' histograms. */
+    Tree split(int number, Tree tree, Map<Integer, long[]> sums) {
+        List<Tree.Node> nodes = new ArrayList<>(tree.nodes());
+        new TreeMap<>(sums).forEach((node, cells) -> {
+            Histogram histogram = emptyHistogram(number, tree, node);
+            histogram.addAll(cells);
+            Tree.Leaf whole = histogram.whole();
+            nodes.set(node, whole);
+            histogram.best().ifPresent(choice -> {
+                long weight = Arrays.stream(whole.weights()).sum();
+                nodes.set(node, new Tree.Split(choice.feature(), choice.bin(), nodes.size(), weight));
+                nodes.add(choice.left());
+                nodes.add(choice.right());
+            });
+        });
+        return new Tree(nodes, tree.nodes().size());
+    }
+
+    private Histogram emptyHistogram(int number, Tree tree, int node) {
+        int[] features = random(number, ~node)
+                .ints(0, data.features())
+                .distinct()
+                .limit(Math.round(Math.sqrt(data.features())))
+                .toArray();
+        return new Histogram(data, features, tree.leaf(node).labels());
+    }
+
+    /** How often the tree's sample holds the row: Poisson with mean 1, which needs no look at other rows. */
+    private int bootstrapWeight(int number, int row) {
+        SplittableRandom random = random(number, row);
+        int weight = 0;
+        for (double product = random.nextDouble(); product > ONE_OVER_E; product *= random.nextDouble()) {
+            weight++;
+        }
+        return weight;
+    }
+
+    private SplittableRandom random(int tree, int purpose) {
+        long ofTree = new SplittableRandom(seed * GOLDEN_RATIO + tree).nextLong();
+        return new SplittableRandom(ofTree + purpose);
+    }
+}

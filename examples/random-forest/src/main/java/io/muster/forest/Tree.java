@@ -1,0 +1,83 @@
+package io.muster.forest;
+
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.nio.LongBuffer;
+
+/**
+ * A decision tree whose nodes are numbered level by level.
+ *
+ * @param firstOfLevel the first node of the newest level, whose leaves may still be split
+ */
+record Tree(List<Node> nodes, int firstOfLevel) {
+    private static final int LEAF = -1;
+
+    sealed interface Node {}
+
+    /** Rows whose bin is at most {@code bin} go to node {@code left}, and the others to the node after it. */
+    record Split(int feature, int bin, int left, long weight) implements Node {}
+
+    /** The weight of each label that reaches the leaf, labels rising. */
+    record Leaf(int[] labels, long[] weights) implements Node {}
+
+    static Tree seedling(int classes) {
+        return new Tree(List.of(new Leaf(IntStream.range(0, classes).toArray(), new long[classes])), 0);
+    }
+
+    /** The number of the leaf that a row reaches. */
+    int route(Dataset.Row row) {
+        int at = 0;
+        while (nodes.get(at) instanceof Split split) {
+            at = split.left + (row.bins()[split.feature] <= split.bin ? 0 : 1);
+        }
+        return at;
+    }
+
+    Leaf leaf(int node) {
+        return (Leaf) nodes.get(node);
+    }
+
+    boolean canSplit(int node) {
+        return node >= firstOfLevel && leaf(node).labels.length > 1;
+    }
+
+    /** The tree as a vector, which a map can store. */
+    long[] encode() {
+        LongStream.Builder out = LongStream.builder().add(firstOfLevel);
+        for (Node node : nodes) {
+            switch (node) {
+                case Split split -> out.add(split.feature).add(split.bin).add(split.left).add(split.weight);
+                case Leaf leaf -> {
+                    out.add(LEAF).add(leaf.labels.length);
+                    for (int i = 0; i < leaf.labels.length; i++) {
+                        out.add(leaf.labels[i]).add(leaf.weights[i]);
+                    }
+                }
+            }
+        }
+        return out.build().toArray();
+    }
+
+    static Tree decode(long[] encoded) {
+        LongBuffer in = LongBuffer.wrap(encoded);
+        int firstOfLevel = (int) in.get();
+        List<Node> nodes = new ArrayList<>();
+        while (in.hasRemaining()) {
+            int feature = (int) in.get();
+            nodes.add(feature == LEAF ? decodeLeaf(in) : new Split(feature, (int) in.get(), (int) in.get(), in.get()));
+        }
+        return new Tree(nodes, firstOfLevel);
+    }
+
+    private static Leaf decodeLeaf(LongBuffer in) {
+        int size = (int) in.get();
+        Leaf leaf = new Leaf(new int[size], new long[size]);
+        for (int i = 0; i < size; i++) {
+            leaf.labels[i] = (int) in.get();
+            leaf.weights[i] = in.get();
+        }
+        return leaf;
+    }
+}

@@ -1,0 +1,44 @@
+package io.muster.forest;
+
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvFileTest {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {
+        "a,kind,b\n1.5,x,-2\n3,y,4e1\n",
+        "\uFEFFa;Kind;b\r\n1.5;x;-2\r\n3;y;40",
+        "Plants by kind\n\n\"a\"\t\"KIND\"\t\"b\"\n1.5\tx\t-2\n\t\t\n3\ty\t40\n\n",
+        ",a, kind ,b,\n0,1.5, x,-2,\n1,3,\"y\",40\n"
+    })
+    void filesAsPeopleSaveThemGiveTheSameTable(String text) throws IOException {
+        Table table = read(text);
+        assertThat(table.rows()).containsExactly(new double[] {1.5, -2}, new double[] {3, 40});
+        assertThat(table.labels()).containsExactly("x", "y");
+    }
+
+    @Test
+    void problemsAreNamed() {
+        assertThatThrownBy(() -> read("a,b\n1,2\n")).hasMessageContainingAll("column called 'kind'", "starts: a,b");
+        assertThatThrownBy(() -> read("a;kind\n\n1,5;x\n")).hasMessageContaining("line 3 has '1,5' in column 'a'");
+        assertThatThrownBy(() -> read("a,kind\nNaN,x\n")).hasMessageContaining("'NaN'");
+        assertThatThrownBy(() -> read("a,kind\n1,5,x\n")).hasMessageContaining("line 2 has 3 cells");
+        assertThatThrownBy(() -> read("a,kind\n1,\n")).hasMessageContaining("line 2 has no label");
+        assertThatThrownBy(() -> read("a,kind\n1,\"x\n2,y\n")).hasMessageContaining("line 2");
+        assertThatThrownBy(() -> CsvFile.read(folder.resolve("none"), "kind")).hasMessageContaining("does not exist");
+    }
+
+    private Table read(String text) throws IOException {
+        return CsvFile.read(Files.writeString(folder.resolve("data.csv"), text), "kind");
+    }
+}

@@ -1,0 +1,49 @@
+package io.muster.forest;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.HashMap;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecipeTest {
+    private static final Dataset DATA = new Dataset(Table.synthetic(1));
+    private static final Recipe RECIPE = new Recipe(DATA, 1, 6, 7);
+
+    @Test
+    void aForestLearnsTheMadeUpData() {
+        assertThat(new Recipe(DATA, 10, 8, 1).trainInOneProcess().accuracy(DATA)).isBetween(0.75, 0.99);
+    }
+
+    @Test
+    void theModelDoesNotDependOnHowRowsAreShared() {
+        assertThat(trainInShards(0, 1).isIdenticalTo(RECIPE.trainInOneProcess())).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,2", "3,2", "5,2", "0,0", "5,0"})
+    void oneDoubledOrLostMergeChangesTheModel(int level, int times) {
+        assertThat(trainInShards(level, times).isIdenticalTo(RECIPE.trainInOneProcess())).isFalse();
+    }
+
+    /** Trains as workers do, but merges the first shard {@code times} times at one level. */
+    private static Forest trainInShards(int faultyLevel, int times) {
+        int shards = 100;
+        Tree tree = RECIPE.seedling();
+        for (int level = 0; level < RECIPE.depth(); level++) {
+            Map<Integer, long[]> sums = new HashMap<>();
+            for (int shard = 0; shard < shards; shard++) {
+                long factor = level == faultyLevel && shard == 0 ? times : 1;
+                RECIPE.count(0, tree, shard, shards).forEach((node, cells) -> {
+                    long[] sum = sums.computeIfAbsent(node, _ -> new long[cells.length]);
+                    Arrays.setAll(sum, i -> sum[i] + factor * cells[i]);
+                });
+            }
+            tree = Tree.decode(RECIPE.split(0, tree, sums).encode());
+        }
+        return new Forest(List.of(tree));
+    }
+}
