@@ -2,7 +2,9 @@ package io.muster.objects;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
+import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A map's contents. Every change passes through here, which keeps its sizes, shared results and open image right. */
@@ -29,7 +31,33 @@ abstract class Entries implements LiveObject {
     }
 
     final @Nullable Object get(Key key) {
-        return tree.get(key);
+        return tree.get(key.bytes(), key.from(), key.to());
+    }
+
+    /**
+     * The commonest merge, made with no allocation: dense longs added to a vector that has been merged into before.
+     * Returns false, having changed nothing, for any other arguments, which the general path then serves or refuses.
+     */
+    final boolean tryPlainSum(ByteReader in) {
+        if (image != null || !in.hasMore() || in.u8() != Values.TEXT) {
+            return false;
+        }
+        int keyLength = in.count();
+        int keyAt = in.skip(keyLength);
+        Object old = tree.get(in.array(), keyAt, keyAt + keyLength);
+        if (old == null || !(Stored.elements(old) instanceof long[] sums)) {
+            return false;
+        }
+        if (!in.hasMore() || in.u8() != Values.LONGS || in.varint() != sums.length) {
+            return false;
+        }
+        int width = PackedLongs.readWidth(in);
+        if (in.remaining() != sums.length * width || !Merge.isSafeToAdd(sums, in.array(), in.position(), width)) {
+            return false;
+        }
+        forgetSharedResults(old);
+        Merge.addPacked(sums, in.array(), in.position(), width);
+        return true;
     }
 
     /** The result that holds one of this map's values. */
@@ -73,6 +101,10 @@ abstract class Entries implements LiveObject {
         if (image != null) {
             image.beforeChange(key, old);
         }
+        forgetSharedResults(old);
+    }
+
+    private void forgetSharedResults(@Nullable Object old) {
         allResult = null;
         if (old != null) {
             sharedResultBytes -= Stored.sharedResultBytes(old);

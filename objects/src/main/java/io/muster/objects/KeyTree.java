@@ -29,12 +29,12 @@ final class KeyTree {
     }
 
     @Nullable
-    Object get(Key key) {
+    Object get(byte[] bytes, int from, int to) {
         KeyTree node = this;
         while (node.branch) {
-            node = node.child(node.childIndex(key));
+            node = node.child(node.childIndex(bytes, from, to));
         }
-        int index = node.search(key, 0);
+        int index = node.search(bytes, from, to, 0);
         return index < 0 ? null : node.values[index];
     }
 
@@ -74,7 +74,7 @@ final class KeyTree {
             }
             return true;
         }
-        int found = after == null ? -1 : search(after, 0);
+        int found = after == null ? -1 : search(after);
         for (int i = found < 0 ? ~found : found + 1; i < values.length; i++) {
             if (!visitor.visit(keyAt(i), values[i])) {
                 return false;
@@ -92,7 +92,7 @@ final class KeyTree {
             }
             return old;
         }
-        int index = search(key, 0);
+        int index = search(key);
         if (index < 0) {
             insert(~index, key, value);
             return null;
@@ -103,7 +103,7 @@ final class KeyTree {
     }
 
     private @Nullable Object removeBelow(Key key) {
-        int index = branch ? childIndex(key) : search(key, 0);
+        int index = branch ? childIndex(key) : search(key);
         if (index < 0) {
             return null;
         }
@@ -135,18 +135,26 @@ final class KeyTree {
     }
 
     private int childIndex(Key key) {
-        int index = search(key, 1);
+        return childIndex(key.bytes(), key.from(), key.to());
+    }
+
+    private int childIndex(byte[] bytes, int from, int to) {
+        int index = search(bytes, from, to, 1);
         return index < 0 ? ~index - 1 : index;
     }
 
+    private int search(Key key) {
+        return search(key.bytes(), key.from(), key.to(), 0);
+    }
+
     /** The key's index from {@code low} up, or the complement of where it would go. */
-    private int search(Key key, int low) {
+    private int search(byte[] bytes, int from, int to, int low) {
         int table = 2 * values.length;
         int high = values.length - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order = Arrays.compareUnsigned(
-                    keys, table + startOf(middle), table + startOf(middle + 1), key.bytes(), key.from(), key.to());
+            int order =
+                    Arrays.compareUnsigned(keys, table + startOf(middle), table + startOf(middle + 1), bytes, from, to);
             if (order == 0) {
                 return middle;
             }

@@ -47,7 +47,13 @@ final class LiveMap extends Entries {
     public void apply(Invocation call) {
         switch (call.method()) {
             case "merge" -> {
-                merge(call);
+                ByteReader in = call.arguments();
+                int start = in.position();
+                int length = in.remaining();
+                if (!tryPlainSum(in)) {
+                    in.wrap(in.array(), start, length);
+                    merge(call);
+                }
                 call.complete(Results.NULL);
             }
             case "merge-and-get" -> call.complete(share(merge(call)));

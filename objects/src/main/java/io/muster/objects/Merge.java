@@ -27,10 +27,13 @@ enum Merge {
         if (this != SUM || !(elements instanceof long[] longs)) {
             return -1;
         }
-        boolean safe = !operand.isSparse()
-                && areFarFromOverflow(longs)
-                && (operand.width() < Long.BYTES || areFarFromOverflow(operand.bytes(), operand.at(), longs.length));
+        boolean safe = !operand.isSparse() && isSafeToAdd(longs, operand.bytes(), operand.at(), operand.width());
         return safe ? -1 : findOverflow(longs, operand);
+    }
+
+    /** A quick test that rules out overflow for all but huge elements. */
+    static boolean isSafeToAdd(long[] sums, byte[] bytes, int at, int width) {
+        return areFarFromOverflow(sums) && (width < Long.BYTES || areFarFromOverflow(bytes, at, sums.length));
     }
 
     private static int findOverflow(long[] longs, Operand operand) {
@@ -88,7 +91,7 @@ enum Merge {
     }
 
     /** A method for each width, so that a width that is rare at first is still compiled well when it comes. */
-    private static void addPacked(long[] sums, byte[] bytes, int at, int width) {
+    static void addPacked(long[] sums, byte[] bytes, int at, int width) {
         switch (width) {
             case 1 -> addBytes(sums, bytes, at);
             case 2 -> addShorts(sums, bytes, at);

@@ -37,7 +37,7 @@ final class Stored {
         return lengthOf(elements) > LONGEST_BARE_VECTOR ? new LargeVector(elements) : elements;
     }
 
-    /** The long[] or double[] of a value that is not a byte[]. */
+    /** The long[] or double[] of a vector that has been merged into; any other value as it is. */
     static Object elements(Object value) {
         return value instanceof LargeVector vector ? vector.elements : value;
     }

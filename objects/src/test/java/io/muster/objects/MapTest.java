@@ -42,7 +42,8 @@ class MapTest {
             long[] added =
                     random.longs(100, Math.min(bound, 0), Math.abs(bound)).toArray();
             Arrays.setAll(expected, i -> expected[i] + added[i]);
-            assertThat(map.call("merge-and-get", "k", added)).isEqualTo(expected);
+            map.call("merge", "k", added);
+            assertThat(map.call("get", "k")).isEqualTo(expected);
         }
     }
 
@@ -203,6 +204,7 @@ class MapTest {
         long[] added = random.longs(number % 100, 0, 200).toArray();
         long[] sum = model.computeIfAbsent(key, absent -> new long[added.length]);
         Arrays.setAll(sum, i -> sum[i] + added[i]);
-        assertThat(map.call("merge-and-get", key, added)).isEqualTo(sum);
+        map.call("merge", key, added);
+        assertThat(map.call("get", key)).isEqualTo(sum);
     }
 }
