@@ -1,48 +1,62 @@
 package io.muster.forest;
 
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.stream.IntStream;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import java.math.BigDecimal;
 
 /** Reads a table from a CSV file. The header, and with it the separator, is found by the label column's name. */
 public final class CsvFile {
-    private static final String SEPARATORS = ",;\t|";
+    private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
     private static final int ROWS_SEARCHED_FOR_HEADER = 20;
 
     private final List<String> header;
     private final int labelColumn;
     private final int[] featureColumns;
+    private final int cellsNeeded;
     private final Table table = new Table(new ArrayList<>(), new ArrayList<>());
 
-    private CsvFile(List<String> header, String label) {
+    private CsvFile(List<String> header, String label, List<String> ignored) {
         this.header = header;
-        int[] matches = IntStream.range(0, header.size()).filter(i -> header.get(i).equalsIgnoreCase(label)).toArray();
+        int[] matches = IntStream.range(0, header.size())
+                .filter(i -> header.get(i).equalsIgnoreCase(label))
+                .toArray();
         if (matches.length > 1) {
-            throw new IllegalArgumentException(matches.length + " columns are called '" + label + "': rename all but one");
+            throw new IllegalArgumentException(
+                    matches.length + " columns are called '" + label + "': rename all but one");
         }
         labelColumn = matches[0];
         // A column with no name is a margin, or the row numbers that R and pandas write.
+        // Taking features in the order of their names gives one model however the columns are arranged.
         featureColumns = IntStream.range(0, header.size())
                 .filter(i -> i != labelColumn && !header.get(i).isEmpty())
+                .filter(i -> ignored.stream().noneMatch(header.get(i)::equalsIgnoreCase))
+                .boxed()
+                .sorted(Comparator.comparing(header::get, String.CASE_INSENSITIVE_ORDER))
+                .mapToInt(Integer::intValue)
                 .toArray();
+        if (featureColumns.length == 0) {
+            throw new IllegalArgumentException("every column but the label is ignored");
+        }
+        cellsNeeded = 1 + Arrays.stream(featureColumns).reduce(labelColumn, Math::max);
     }
 
     /** Throws {@link IllegalArgumentException}, naming the cause, if the file is not such a table. */
-    public static Table read(Path file, String label) {
+    public static Table read(Path file, String label, List<String> ignored) {
         try {
-            return parse(Files.readString(file).replaceFirst("^\uFEFF", ""), label.strip());
+            return parse(Files.readString(file).replaceFirst("^\uFEFF", ""), label.strip(), ignored);
         } catch (NoSuchFileException e) {
             throw new IllegalArgumentException(file + " does not exist", e);
         } catch (CharacterCodingException e) {
@@ -52,11 +66,15 @@ public final class CsvFile {
         }
     }
 
-    private static Table parse(String text, String label) throws IOException {
-        for (char separator : SEPARATORS.toCharArray()) {
-            CSVFormat format = CSVFormat.DEFAULT.builder().setDelimiter(separator).setIgnoreSurroundingSpaces(true).get();
+    private static Table parse(String text, String label, List<String> ignored) throws IOException {
+        for (String separator : SEPARATORS) {
+            CSVFormat format = CSVFormat.DEFAULT
+                    .builder()
+                    .setDelimiter(separator)
+                    .setIgnoreSurroundingSpaces(true)
+                    .get();
             if (hasHeader(text, format, label)) {
-                return parse(text, format, label);
+                return parse(text, format, label, ignored);
             }
         }
         throw new IllegalArgumentException("found no header with a column called '" + label
@@ -66,16 +84,20 @@ public final class CsvFile {
 
     private static boolean hasHeader(String text, CSVFormat format, String label) throws IOException {
         // Quotes look misplaced when the separator is the wrong one, which is no fault of the file's.
-        CSVFormat lenient = format.builder().setTrailingData(true).setLenientEof(true).get();
+        CSVFormat lenient =
+                format.builder().setTrailingData(true).setLenientEof(true).get();
         try (CSVParser parser = CSVParser.parse(text, lenient)) {
             return parser.stream().limit(ROWS_SEARCHED_FOR_HEADER).anyMatch(record -> isHeader(cells(record), label));
         }
     }
 
-    private static Table parse(String text, CSVFormat format, String label) throws IOException {
+    private static Table parse(String text, CSVFormat format, String label, List<String> ignored) throws IOException {
         try (CSVParser parser = CSVParser.parse(text, format)) {
-            Iterator<List<String>> rows = parser.stream().map(CsvFile::cells).dropWhile(cells -> !isHeader(cells, label)).iterator();
-            CsvFile csv = new CsvFile(rows.next(), label);
+            Iterator<List<String>> rows = parser.stream()
+                    .map(CsvFile::cells)
+                    .dropWhile(cells -> !isHeader(cells, label))
+                    .iterator();
+            CsvFile csv = new CsvFile(rows.next(), label, ignored);
             rows.forEachRemaining(cells -> csv.add(cells, parser.getCurrentLineNumber()));
             return csv.table;
         }
@@ -94,15 +116,17 @@ public final class CsvFile {
         if (cells.stream().allMatch(String::isBlank) || cells.equals(header)) {
             return;
         }
-        int needed = Math.max(labelColumn, featureColumns[featureColumns.length - 1]) + 1;
-        if (cells.size() < needed || cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
+        if (cells.size() < cellsNeeded || cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
             throw new IllegalArgumentException(
                     "line " + line + " has " + cells.size() + " cells, but the header has " + header.size());
         }
         if (cells.get(labelColumn).isEmpty()) {
             throw new IllegalArgumentException("line " + line + " has no label: fill it in or remove the line");
         }
-        table.rows().add(Arrays.stream(featureColumns).mapToDouble(column -> number(cells, column, line)).toArray());
+        table.rows()
+                .add(Arrays.stream(featureColumns)
+                        .mapToDouble(column -> number(cells, column, line))
+                        .toArray());
         table.labels().add(cells.get(labelColumn));
     }
 
@@ -111,8 +135,10 @@ public final class CsvFile {
             // Unlike Double.parseDouble, this refuses NaN, "7d" and "0x1p3".
             return new BigDecimal(cells.get(column)).doubleValue();
         } catch (NumberFormatException e) {
-            throw new IllegalArgumentException("line " + line + " has '" + shortened(cells.get(column)) + "' in column '"
-                    + header.get(column) + "', but every feature must be a number written like -1234.5", e);
+            throw new IllegalArgumentException(
+                    "line " + line + " has '" + shortened(cells.get(column)) + "' in column '" + header.get(column)
+                            + "', but every feature must be a number written like -1234.5: correct it, or --ignore the column",
+                    e);
         }
     }
 

@@ -1,9 +1,9 @@
 package io.muster.forest;
 
-import java.util.List;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
@@ -37,7 +37,8 @@ public final class Dataset {
         Arrays.setAll(upperEdges, feature -> edges(table, feature));
         for (int row = 0; row < size; row++) {
             int label = Collections.binarySearch(labels, table.labels().get(row));
-            (isHeldOut(row) ? heldOut : training).add(new Row(binsOf(table.rows().get(row)), label));
+            (isHeldOut(row) ? heldOut : training)
+                    .add(new Row(binsOf(table.rows().get(row)), label));
         }
     }
 

@@ -1,23 +1,24 @@
 package io.muster.forest;
 
-import java.util.Map;
-import java.util.function.IntConsumer;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Stands in for a platform that runs workers and reruns those that die. Each has a virtual thread and a connection. */
 public final class Fleet {
     private static final Duration CALL_DEADLINE = Duration.ofMinutes(2);
 
-    private final String addresses;
+    private final Supplier<Muster.Builder> clients;
     private final Namespace namespace;
     private final Job job;
     private final Map<Integer, Muster> running = new ConcurrentHashMap<>();
@@ -30,8 +31,8 @@ public final class Fleet {
         void inLevel(int level, int worker);
     }
 
-    public Fleet(String addresses, Namespace namespace, Job job) {
-        this.addresses = addresses;
+    public Fleet(Supplier<Muster.Builder> clients, Namespace namespace, Job job) {
+        this.clients = clients;
         this.namespace = namespace;
         this.job = job;
     }
@@ -48,7 +49,9 @@ public final class Fleet {
                     finished.take().get();
                 }
             } catch (ExecutionException e) {
-                throw e.getCause() instanceof RuntimeException failure ? failure : new IllegalStateException(e.getCause());
+                throw e.getCause() instanceof RuntimeException failure
+                        ? failure
+                        : new IllegalStateException(e.getCause());
             } finally {
                 threads.shutdownNow();
             }
@@ -90,8 +93,7 @@ public final class Fleet {
     }
 
     private Muster connect(int worker) {
-        return Muster.builder()
-                .addresses(addresses)
+        return clients.get()
                 .namespace(namespace)
                 .clientName("worker-" + worker)
                 .deadline(CALL_DEADLINE)

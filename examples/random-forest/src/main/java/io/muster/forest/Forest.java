@@ -1,8 +1,9 @@
 package io.muster.forest;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+
 /** A trained model. */
 public final class Forest {
     private final List<Tree> trees;
@@ -18,7 +19,9 @@ public final class Forest {
 
     /** The share of the held-out rows that it labels rightly. */
     public double accuracy(Dataset data) {
-        long right = data.heldOut().stream().filter(row -> predict(row, data.classes()) == row.label()).count();
+        long right = data.heldOut().stream()
+                .filter(row -> predict(row, data.classes()) == row.label())
+                .count();
         return (double) right / data.heldOut().size();
     }
 

@@ -3,6 +3,7 @@ package io.muster.forest;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.stream.IntStream;
+
 /** The weight of a leaf's rows by feature, bin and label: all that is needed to choose the leaf's split. */
 final class Histogram {
     /** A split, and the leaves on its two sides. */
@@ -93,7 +94,10 @@ final class Histogram {
 
     private Tree.Leaf leafOf(long[] weights) {
         return new Tree.Leaf(
-                IntStream.range(0, labels.length).filter(i -> weights[i] != 0).map(i -> labels[i]).toArray(),
+                IntStream.range(0, labels.length)
+                        .filter(i -> weights[i] != 0)
+                        .map(i -> labels[i])
+                        .toArray(),
                 Arrays.stream(weights).filter(weight -> weight != 0).toArray());
     }
 }

@@ -1,8 +1,8 @@
 package io.muster.forest;
 
-import java.util.stream.IntStream;
 import io.muster.client.Muster;
 import io.muster.client.SharedValue;
+import java.util.stream.IntStream;
 
 /** A recipe shared among a number of workers, and where its trees are kept in the run's namespace. */
 public record Job(Recipe recipe, int workers) {
@@ -14,7 +14,13 @@ public record Job(Recipe recipe, int workers) {
     /** Records the job in the namespace, or throws if the namespace already holds a different one. */
     public void register(Muster muster) {
         String mine = "%d workers, %d trees of depth %d, seed %d, %s (checksum %x)"
-                .formatted(workers, recipe.trees(), recipe.depth(), recipe.seed(), recipe.data(), recipe.data().checksum());
+                .formatted(
+                        workers,
+                        recipe.trees(),
+                        recipe.depth(),
+                        recipe.seed(),
+                        recipe.data(),
+                        recipe.data().checksum());
         SharedValue registered = muster.value("job");
         registered.compareAndSet(null, mine);
         Object theirs = registered.get();
@@ -25,7 +31,9 @@ public record Job(Recipe recipe, int workers) {
 
     /** The model, once any worker has finished. */
     public Forest readForest(Muster muster) {
-        return new Forest(IntStream.range(0, recipe.trees()).mapToObj(tree -> readTree(muster, tree)).toList());
+        return new Forest(IntStream.range(0, recipe.trees())
+                .mapToObj(tree -> readTree(muster, tree))
+                .toList());
     }
 
     /** Into how many shares each tree's rows are cut: enough to give every worker one. */
@@ -34,7 +42,9 @@ public record Job(Recipe recipe, int workers) {
     }
 
     Tree readTree(Muster muster, int number) {
-        return muster.value("tree/" + number).get() instanceof long[] encoded ? Tree.decode(encoded) : recipe.seedling();
+        return muster.value("tree/" + number).get() instanceof long[] encoded
+                ? Tree.decode(encoded)
+                : recipe.seedling();
     }
 
     void writeTree(Muster muster, int number, Tree tree) {

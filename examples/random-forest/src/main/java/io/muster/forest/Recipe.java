@@ -1,14 +1,15 @@
 package io.muster.forest;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Arrays;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.ArrayList;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Everything that decides a forest, and the two steps that grow a tree by a level: count, then split. Each random
  * choice follows from the seed and what it is for, and counts are integers, so it cannot matter who takes which step.
@@ -18,7 +19,8 @@ public record Recipe(Dataset data, int trees, int depth, long seed) {
     private static final double ONE_OVER_E = StrictMath.exp(-1);
 
     public Forest trainInOneProcess() {
-        return new Forest(IntStream.range(0, trees).parallel().mapToObj(this::trainTree).toList());
+        return new Forest(
+                IntStream.range(0, trees).parallel().mapToObj(this::trainTree).toList());
     }
 
     private Tree trainTree(int number) {
@@ -41,11 +43,14 @@ public record Recipe(Dataset data, int trees, int depth, long seed) {
             int weight = bootstrapWeight(number, index);
             int node = tree.route(rows.get(index));
             if (weight > 0 && tree.canSplit(node)) {
-                histograms.computeIfAbsent(node, _ -> emptyHistogram(number, tree, node)).add(rows.get(index), weight);
+                histograms
+                        .computeIfAbsent(node, _ -> emptyHistogram(number, tree, node))
+                        .add(rows.get(index), weight);
             }
         }
         return histograms.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().cells()));
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().cells()));
     }
 
     /** Grows the tree by a level, from the sums of all shards' histograms. */

@@ -1,10 +1,10 @@
 package io.muster.forest;
 
-import java.util.List;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.nio.LongBuffer;
 
 /**
  * A decision tree whose nodes are numbered level by level.
@@ -48,7 +48,8 @@ record Tree(List<Node> nodes, int firstOfLevel) {
         LongStream.Builder out = LongStream.builder().add(firstOfLevel);
         for (Node node : nodes) {
             switch (node) {
-                case Split split -> out.add(split.feature).add(split.bin).add(split.left).add(split.weight);
+                case Split split ->
+                    out.add(split.feature).add(split.bin).add(split.left).add(split.weight);
                 case Leaf leaf -> {
                     out.add(LEAF).add(leaf.labels.length);
                     for (int i = 0; i < leaf.labels.length; i++) {

@@ -1,16 +1,16 @@
 package io.muster.forest;
 
-import io.muster.protocol.SparseLongs;
-import java.util.Map;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
 import io.muster.client.Barrier;
 import io.muster.client.Counter;
 import io.muster.client.Muster;
 import io.muster.client.SharedMap;
+import io.muster.protocol.SparseLongs;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * One worker's whole program. It has no code for failures: its client is named, so a rerun resumes at the last
@@ -85,6 +85,7 @@ final class Worker {
     /** A shard has few rows in any one leaf, so most of its cells are zero. */
     private static SparseLongs sparse(long[] cells) {
         int[] used = IntStream.range(0, cells.length).filter(i -> cells[i] != 0).toArray();
-        return new SparseLongs(cells.length, used, Arrays.stream(used).mapToLong(i -> cells[i]).toArray());
+        return new SparseLongs(
+                cells.length, used, Arrays.stream(used).mapToLong(i -> cells[i]).toArray());
     }
 }

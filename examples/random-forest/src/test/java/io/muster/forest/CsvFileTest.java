@@ -1,12 +1,14 @@
 package io.muster.forest;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,12 +17,14 @@ class CsvFileTest {
     Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {
-        "a,kind,b\n1.5,x,-2\n3,y,4e1\n",
-        "\uFEFFa;Kind;b\r\n1.5;x;-2\r\n3;y;40",
-        "Plants by kind\n\n\"a\"\t\"KIND\"\t\"b\"\n1.5\tx\t-2\n\t\t\n3\ty\t40\n\n",
-        ",a, kind ,b,\n0,1.5, x,-2,\n1,3,\"y\",40\n"
-    })
+    @ValueSource(
+            strings = {
+                "a,kind,b\n1.5,x,-2\n3,y,4e1\n",
+                "b,Note,a,kind\n-2,odd,1.5,x\n40,,3,y\n",
+                "\uFEFFa;Kind;b\r\n1.5;x;-2\r\n3;y;40",
+                "Plants by kind\n\n\"a\"\t\"KIND\"\t\"b\"\n1.5\tx\t-2\n\t\t\n3\ty\t40\n\n",
+                ",a, kind ,b,\n0,1.5, x,-2,\n1,3,\"y\",40\n"
+            })
     void filesAsPeopleSaveThemGiveTheSameTable(String text) throws IOException {
         Table table = read(text);
         assertThat(table.rows()).containsExactly(new double[] {1.5, -2}, new double[] {3, 40});
@@ -35,10 +39,11 @@ class CsvFileTest {
         assertThatThrownBy(() -> read("a,kind\n1,5,x\n")).hasMessageContaining("line 2 has 3 cells");
         assertThatThrownBy(() -> read("a,kind\n1,\n")).hasMessageContaining("line 2 has no label");
         assertThatThrownBy(() -> read("a,kind\n1,\"x\n2,y\n")).hasMessageContaining("line 2");
-        assertThatThrownBy(() -> CsvFile.read(folder.resolve("none"), "kind")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> CsvFile.read(folder.resolve("none"), "kind", List.of()))
+                .hasMessageContaining("does not exist");
     }
 
     private Table read(String text) throws IOException {
-        return CsvFile.read(Files.writeString(folder.resolve("data.csv"), text), "kind");
+        return CsvFile.read(Files.writeString(folder.resolve("data.csv"), text), "kind", List.of("note"));
     }
 }

@@ -1,11 +1,12 @@
 package io.muster.forest;
 
-import java.util.List;
-import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -15,18 +16,21 @@ class RecipeTest {
 
     @Test
     void aForestLearnsTheMadeUpData() {
-        assertThat(new Recipe(DATA, 10, 8, 1).trainInOneProcess().accuracy(DATA)).isBetween(0.75, 0.99);
+        assertThat(new Recipe(DATA, 10, 8, 1).trainInOneProcess().accuracy(DATA))
+                .isBetween(0.75, 0.99);
     }
 
     @Test
     void theModelDoesNotDependOnHowRowsAreShared() {
-        assertThat(trainInShards(0, 1).isIdenticalTo(RECIPE.trainInOneProcess())).isTrue();
+        assertThat(trainInShards(0, 1).isIdenticalTo(RECIPE.trainInOneProcess()))
+                .isTrue();
     }
 
     @ParameterizedTest
     @CsvSource({"0,2", "3,2", "5,2", "0,0", "5,0"})
     void oneDoubledOrLostMergeChangesTheModel(int level, int times) {
-        assertThat(trainInShards(level, times).isIdenticalTo(RECIPE.trainInOneProcess())).isFalse();
+        assertThat(trainInShards(level, times).isIdenticalTo(RECIPE.trainInOneProcess()))
+                .isFalse();
     }
 
     /** Trains as workers do, but merges the first shard {@code times} times at one level. */
