@@ -101,9 +101,7 @@ final class ScriptedCluster implements Environment {
         }
 
         private byte[] welcome() {
-            List<String> others =
-                    listed.stream().filter(other -> !other.equals(address)).toList();
-            return NodeFrames.welcome("home", connections.size(), clusterTime(), others);
+            return NodeFrames.welcome("home", connections.size(), clusterTime(), listed);
         }
 
         private void answerLater(byte[] frame) {

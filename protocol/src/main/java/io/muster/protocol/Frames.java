@@ -13,15 +13,12 @@ public final class Frames {
     /** The longest first frame, so that bytes of another protocol are refused at once. */
     public static final int MAX_HELLO_BYTES = 4096;
 
-    /** A welcome lists every other node, or this many drawn at random if there are more. */
-    public static final int WELCOME_SAMPLE = 16;
-
     /** Client, first: i32 magic, varint version, text token. */
     public static final int HELLO = 1;
 
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
-     * many texts: a sample of other nodes' addresses.
+     * many texts: the addresses of an even sample of the nodes, which may include this one.
      */
     public static final int WELCOME = 2;
 

@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import io.muster.client.engine.Settings.Homes;
-import io.muster.protocol.Frames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -27,12 +26,12 @@ final class Addresses {
         known = given;
     }
 
-    void learn(String welcomer, List<String> others) {
+    void learn(String welcomer, List<String> listed) {
         listedFailed = false;
         if (homes != Homes.ONLY_GIVEN) {
             Set<String> all = new LinkedHashSet<>(given);
             all.add(welcomer);
-            all.addAll(others);
+            all.addAll(listed);
             known = all.size() == given.size() ? given : List.copyOf(all);
         }
     }
@@ -65,15 +64,13 @@ final class Addresses {
 
     /** Where a client should go from its first node so that clients given few addresses spread evenly, if anywhere. */
     @Nullable
-    String spread(List<String> others, long now) {
-        if (homes != Homes.ANY || given.size() > others.size()) {
+    String spread(String first, List<String> listed, long now) {
+        if (homes != Homes.ANY || given.size() >= listed.size()) {
             return null;
         }
-        List<String> trusted = trusted(others, List.of(), now);
-        // A full sample stands for a cluster of unknown size, in which staying would give this node over its share.
-        boolean mayStay = others.size() < Frames.WELCOME_SAMPLE || trusted.isEmpty();
-        int drawn = random.nextInt(trusted.size() + (mayStay ? 1 : 0));
-        return drawn < trusted.size() ? trusted.get(drawn) : null;
+        List<String> trusted = trusted(listed, List.of(), now);
+        String drawn = trusted.isEmpty() ? first : trusted.get(random.nextInt(trusted.size()));
+        return drawn.equals(first) ? null : drawn;
     }
 
     private List<String> trusted(List<String> candidates, List<String> inUse, long now) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A call as the cluster knows it. It can outlive the request that began it, and be taken up by another. */
 final class Call {
-    private static final int BOOKKEEPING_BYTES = 256;
+    private static final long BOOKKEEPING_BYTES = 256;
 
     /** Who the cluster is told is calling. */
     enum Identity {

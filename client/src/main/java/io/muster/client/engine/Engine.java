@@ -35,7 +35,6 @@ public final class Engine {
     private final Ledger ledger;
     private final Home home;
     private final ByteWriter scratch = new ByteWriter();
-    private final Runnable tick = () -> turn(this::tick);
 
     private long namespace;
     private @Nullable Call namespaceLookup;
@@ -87,7 +86,7 @@ public final class Engine {
             finalRefusal = new Result(Status.NOT_SENT, null, "the client is closed");
             ledger.failAll("the client was closed");
             home.close();
-            environment.wakeAt(now, tick); // In place of a later tick, which would keep this client in memory.
+            environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
         });
     }
 
@@ -220,7 +219,7 @@ public final class Engine {
         due = Math.min(due, Math.min(home.silenceDue(), calls.due()));
         if (due < tickAt) {
             tickAt = due;
-            environment.wakeAt(due, tick);
+            environment.wakeAt(due, () -> turn(this::tick));
         }
     }
 

@@ -134,13 +134,13 @@ final class Home {
         channel.id = welcome.id();
         channel.welcomedAt = now;
         channel.setClusterTime(welcome.clusterTime(), now);
-        addresses.learn(channel.address, welcome.others());
+        addresses.learn(channel.address, welcome.nodes());
         if (needsNode()) {
             adopt(channel);
         }
         if (!everWelcomed) {
             everWelcomed = true;
-            String fairer = addresses.spread(welcome.others(), now);
+            String fairer = addresses.spread(channel.address, welcome.nodes(), now);
             if (fairer != null) {
                 open(fairer, now);
             }

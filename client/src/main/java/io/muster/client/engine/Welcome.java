@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A node's first frame. */
-record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> others) {
+record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> nodes) {
     static Welcome read(ByteReader in) {
         long version = in.varint();
         if (version != Frames.VERSION) {
@@ -16,10 +16,10 @@ record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> 
         String clusterId = in.text();
         GeneratedId id = new GeneratedId(in.i64(), in.i64());
         long clusterTime = in.varint();
-        List<String> others = new ArrayList<>();
+        List<String> nodes = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
-            others.add(in.text());
+            nodes.add(in.text());
         }
-        return new Welcome(clusterId, id, clusterTime, others);
+        return new Welcome(clusterId, id, clusterTime, nodes);
     }
 }
