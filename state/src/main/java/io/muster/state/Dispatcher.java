@@ -23,13 +23,13 @@ final class Dispatcher {
     }
 
     /** Runs a call that has skipped the log. */
-    void read(@Nullable Namespace space, CallView call, int slot) {
+    void read(@Nullable Namespace space, CallView call, long key) {
         try {
             Types.Method method = types.methodOf(call);
             if (method.effect() != Effect.READS) {
                 throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
             }
-            StoredObject object = space == null ? null : find(space, keyOf(call, slot), call, method.type());
+            StoredObject object = space == null ? null : find(space, key, call, method.type());
             host.read(object == null ? create(call, method) : object, method.name(), call);
         } catch (Refusal refusal) {
             host.complete(refusal.result());
@@ -37,10 +37,9 @@ final class Dispatcher {
     }
 
     /** Runs a committed call. Returns false, having done nothing, if it needs room and the node is full. */
-    boolean apply(Namespace space, CallView call, int slot, boolean full, Replies replies) {
+    boolean apply(Namespace space, CallView call, long key, boolean full, Replies replies) {
         try {
             Types.Method method = types.methodOf(call);
-            long key = keyOf(call, slot);
             StoredObject found = find(space, key, call, method.type());
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
@@ -97,10 +96,5 @@ final class Dispatcher {
                 new StoredObject(call.name().toArray(), method.type().create());
         images.markNew(object);
         return object;
-    }
-
-    private static long keyOf(CallView call, int slot) {
-        return StoredObject.key(
-                slot, call.bytes(), call.name().offset(), call.name().length());
     }
 }

@@ -15,7 +15,7 @@ final class Group implements GroupState {
     private static final int WORK_PER_ADVANCE = 8192;
 
     private static final int WORK_PER_REVIEW = 4;
-    private static final int ANSWERED = -1;
+    private static final long ANSWERED = -1;
 
     private final int start;
     private int end;
@@ -44,18 +44,18 @@ final class Group implements GroupState {
             read(call, origin, tag, replies);
             return;
         }
-        int slot = admit(call, origin, tag, replies);
-        if (slot == ANSWERED) {
+        long key = admit(call, origin, tag, replies);
+        if (key == ANSWERED) {
             return;
         }
         if (RangeMethods.handles(call)) {
             host.letGo();
-            replies.send(origin, tag, new RangeMethods(namespaces, slot, end).apply(call, replies));
+            replies.send(origin, tag, new RangeMethods(namespaces, Slots.ofKey(key), end).apply(call, replies));
         } else if (call.kind() != CallHeader.UNRECORDED) {
-            applyOnce(call, slot, origin, tag, full, replies);
+            applyOnce(call, key, origin, tag, full, replies);
         } else if (call.isSystem()) {
             Namespace space = namespaces.change(call.namespace());
-            dispatcher.apply(space, call, slot, false, replies);
+            dispatcher.apply(space, call, key, false, replies);
             finish(space, null, call, origin, tag, replies);
         } else {
             replies.send(origin, tag, Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
@@ -64,14 +64,14 @@ final class Group implements GroupState {
 
     @Override
     public void read(CallView call, int origin, long tag, Replies replies) {
-        int slot = admit(call, origin, tag, replies);
-        if (slot == ANSWERED) {
+        long key = admit(call, origin, tag, replies);
+        if (key == ANSWERED) {
             return;
         }
         if (RangeMethods.handles(call)) {
-            replies.send(origin, tag, new RangeMethods(namespaces, slot, end).read(call));
+            replies.send(origin, tag, new RangeMethods(namespaces, Slots.ofKey(key), end).read(call));
         } else {
-            dispatcher.read(namespaces.find(call.namespace()), call, slot);
+            dispatcher.read(namespaces.find(call.namespace()), call, key);
             sendEnding(origin, tag, replies);
         }
     }
@@ -89,18 +89,19 @@ final class Group implements GroupState {
         return answerKnown(client, call, fingerprint(call), origin, tag, replies);
     }
 
-    /** Returns the call's slot, or refuses a call that is not for this group or whose namespace takes none. */
-    private int admit(CallView call, int origin, long tag, Replies replies) {
+    /** Returns the object's key, or refuses a call that is not for this group or whose namespace takes none. */
+    private long admit(CallView call, int origin, long tag, Replies replies) {
         byte[] refusal;
         try {
-            int slot = Slots.of(call);
+            long key = Slots.keyOf(call);
+            int slot = Slots.ofKey(key);
             if (slot < start || slot >= end) {
                 refusal = Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
             } else {
                 refusal = RangeMethods.handles(call) ? null : namespaces.refusal(call.namespace());
             }
             if (refusal == null) {
-                return slot;
+                return key;
             }
         } catch (MalformedException e) {
             refusal = Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
@@ -109,7 +110,7 @@ final class Group implements GroupState {
         return ANSWERED;
     }
 
-    private void applyOnce(CallView call, int slot, int origin, long tag, boolean full, Replies replies) {
+    private void applyOnce(CallView call, long key, int origin, long tag, boolean full, Replies replies) {
         Namespace space = namespaces.change(call.namespace());
         Clients clients = space.clients;
         Client client = clients.find(call);
@@ -120,7 +121,7 @@ final class Group implements GroupState {
         if (client != null) {
             clients.heardFrom(client, call);
         }
-        if (!dispatcher.apply(space, call, slot, full, replies)) {
+        if (!dispatcher.apply(space, call, key, full, replies)) {
             String why = "a node is short of memory or disk, so '" + call.method() + "' may not add data";
             if (call.kind() != CallHeader.GENERATED) {
                 // Not recorded, or every rerun of the worker would meet the same refusal for ever.
@@ -134,7 +135,7 @@ final class Group implements GroupState {
         }
         record.sequence = call.sequence();
         record.fingerprint = fingerprint;
-        record.slot = slot;
+        record.slot = Slots.ofKey(key);
         finish(space, client == null ? clients.create(call) : client, call, origin, tag, replies);
     }
 

@@ -102,8 +102,10 @@ final class ImageRestorer implements GroupState.Restorer {
             throw new MalformedException("the image holds an object of the unknown type '" + name + "'");
         }
         byte[] name = in.blob();
-        int slot = in.array()[at] == Operation.SYSTEM_PREFIX ? Slots.DIRECTORY : Slots.ofName(name, 0, name.length);
-        key = StoredObject.key(owned(slot), name, 0, name.length);
+        key = in.array()[at] == Operation.SYSTEM_PREFIX
+                ? Slots.keyIn(Slots.DIRECTORY, name, 0, name.length)
+                : Slots.keyOfName(name, 0, name.length);
+        requireOwned(Slots.ofKey(key));
         require(space.objects.find(key, name, 0, name.length) == null, "an object appears twice");
         item = new StoredObject(name, type.create());
     }
@@ -165,7 +167,8 @@ final class ImageRestorer implements GroupState.Restorer {
         require(record.sequence > lastSequence, "a client's records are out of order");
         lastSequence = record.sequence;
         record.fingerprint = in.i64();
-        record.slot = owned(in.natural());
+        record.slot = in.natural();
+        requireOwned(record.slot);
         int form = in.upTo(CallRecord.PARKED);
         if (form == CallRecord.SHARED) {
             record.set(form, 0, space().clients.results.hold(readResult(in)));
@@ -196,7 +199,7 @@ final class ImageRestorer implements GroupState.Restorer {
                     client.records.find(waiter.sequence, record)
                             && record.form == CallRecord.PARKED
                             && record.reference == null
-                            && record.slot == StoredObject.slotOf(waiter.waits.key),
+                            && record.slot == Slots.ofKey(waiter.waits.key),
                     "a waiter has no record");
             record.reference = waiter;
             client.records.replace(record);
@@ -213,9 +216,8 @@ final class ImageRestorer implements GroupState.Restorer {
         item = null;
     }
 
-    private int owned(int slot) {
+    private void requireOwned(int slot) {
         require(start <= slot && slot < end, "it holds a slot that it does not own");
-        return slot;
     }
 
     private <T extends Item> T current(Class<T> kind) {

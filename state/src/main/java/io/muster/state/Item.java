@@ -1,7 +1,5 @@
 package io.muster.state;
 
-import java.util.Arrays;
-
 /** An object or a client: what a {@link KeyTable} holds, and what an image saves as a unit. */
 abstract class Item {
     final byte[] name;
@@ -17,7 +15,7 @@ abstract class Item {
     }
 
     final boolean isNamed(byte[] bytes, int offset, int length) {
-        return Arrays.equals(name, 0, name.length, bytes, offset, offset + length);
+        return Names.equal(name, bytes, offset, length);
     }
 
     /** An estimate of the heap held, in constant time. */

@@ -38,7 +38,7 @@ final class Namespace {
     }
 
     void splitOff(int firstSlot, Namespace upper) {
-        long firstKey = StoredObject.firstKey(firstSlot);
+        long firstKey = Slots.firstKey(firstSlot);
         upper.sealed = sealed;
         objects.splitOff(firstKey, upper.objects);
         clients.splitOff(firstSlot, upper.clients);

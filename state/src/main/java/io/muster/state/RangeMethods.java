@@ -83,7 +83,7 @@ record RangeMethods(Namespaces spaces, int slot, int end) {
             return refusal;
         }
         int wanted = Math.clamp(limit, 1, MAX_LISTED);
-        List<Listed> found = find(generation, Math.max(after, StoredObject.firstKey(slot) - 1), wanted + 1);
+        List<Listed> found = find(generation, Math.max(after, Slots.firstKey(slot) - 1), wanted + 1);
         int count = Math.min(wanted, found.size());
         while (count < found.size() && found.get(count).key == found.get(count - 1).key) {
             count++; // A cursor cannot part objects whose keys are equal.

@@ -92,7 +92,8 @@ final class RecordPage {
         if (tail == MAX_RECORDS) {
             return false;
         }
-        int capacity = Math.clamp(2L * tail, 1, MAX_RECORDS);
+        // An empty array follows a page that was just filled, so this one is likely to fill too.
+        int capacity = tail == 0 ? MAX_RECORDS : Math.min(2 * tail, MAX_RECORDS);
         cells = Arrays.copyOf(cells, capacity * CELLS);
         references = references == null ? null : Arrays.copyOf(references, capacity);
         return true;

@@ -57,14 +57,17 @@ final class Records {
 
     void dropBelow(long floor, ResultPool pool) {
         if (older != null) {
-            int last = pageIndexOf(floor);
-            for (int i = 0; i <= last && i < older.size(); i++) {
-                size -= older.get(i).dropBelow(floor, pool);
+            for (int emptied = 0; emptied < older.size(); emptied++) {
+                RecordPage page = older.get(emptied);
+                size -= page.dropBelow(floor, pool);
+                if (page.size() > 0) {
+                    if (emptied > 0) {
+                        older.subList(0, emptied).clear();
+                    }
+                    return;
+                }
             }
-            older.subList(0, page(last).size() == 0 ? last + 1 : last).clear();
-            if (older.isEmpty()) {
-                older = null;
-            }
+            older = null;
         }
         size -= newest.dropBelow(floor, pool);
     }

@@ -1,7 +1,5 @@
 package io.muster.state;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
@@ -19,7 +17,9 @@ public final class Slots {
     /** The directory's one slot, and so its group's id. */
     public static final int DIRECTORY = COUNT;
 
-    private static final Hasher64 HASH = Hashing.xxh3_64();
+    /** The bits of a key that tell a slot's objects apart. */
+    private static final int NAME_BITS = 42;
+
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
     private Slots() {}
@@ -46,13 +46,39 @@ public final class Slots {
 
     /** Hashes the name's first {tag} if that is not empty, and otherwise the whole name. */
     public static int ofName(byte[] bytes, int offset, int length) {
+        return ofKey(keyOfName(bytes, offset, length));
+    }
+
+    /** The key of the call's object in a group's tables. The slot leads, so a range of slots is a range of keys. */
+    static long keyOf(CallView call) {
+        int offset = call.name().offset();
+        int length = call.name().length();
+        return call.isSystem()
+                ? keyIn(of(call), call.bytes(), offset, length)
+                : keyOfName(call.bytes(), offset, length);
+    }
+
+    static long keyOfName(byte[] bytes, int offset, int length) {
         int end = offset + length;
         int open = indexOf('{', bytes, offset, end);
         int close = indexOf('}', bytes, open, end);
-        long hash = close < end && close > open + 1
-                ? HASH.hashBytesToLong(bytes, open + 1, close - open - 1)
-                : HASH.hashBytesToLong(bytes, offset, length);
-        return (int) (hash >>> (Long.SIZE - BITS));
+        if (close < end && close > open + 1) {
+            int slot = (int) (Hashes.of(bytes, open + 1, close - open - 1) >>> (Long.SIZE - BITS));
+            return keyIn(slot, bytes, offset, length);
+        }
+        return Hashes.of(bytes, offset, length) >>> (Long.SIZE - BITS - NAME_BITS);
+    }
+
+    static long keyIn(int slot, byte[] name, int offset, int length) {
+        return firstKey(slot) | Hashes.of(name, offset, length) >>> (Long.SIZE - NAME_BITS);
+    }
+
+    static long firstKey(int slot) {
+        return (long) slot << NAME_BITS;
+    }
+
+    static int ofKey(long key) {
+        return (int) (key >>> NAME_BITS);
     }
 
     private static int indexOf(char wanted, byte[] bytes, int from, int end) {

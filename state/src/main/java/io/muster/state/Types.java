@@ -60,8 +60,11 @@ final class Types {
             throw new Refusal(Status.NO_SUCH_METHOD, "there is no type '" + call.type() + "'");
         }
         for (Method method : found.methods) {
-            if (method.encodedName.length == call.method().length()
-                    && call.method().is(method.encodedName)) {
+            if (Names.equal(
+                    method.encodedName,
+                    call.bytes(),
+                    call.method().offset(),
+                    call.method().length())) {
                 return method;
             }
         }
@@ -70,7 +73,7 @@ final class Types {
 
     private @Nullable Known find(byte[] bytes, int offset, int length) {
         for (Known each : known) {
-            if (each.name.length == length && Arrays.equals(each.name, 0, length, bytes, offset, offset + length)) {
+            if (Names.equal(each.name, bytes, offset, length)) {
                 return each;
             }
         }
