@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,33 @@ public final class ClusterMap {
 
     /** A new cluster's first map. Founders who name the same members, in any order, get the same map. */
     public static ClusterMap genesis(String clusterId, List<Member> founders) {
+        List<Member> members = admitted(founders);
+        Teams teams = new Teams(members, List.of());
+        while (!teams.advance()) {
+            // Nothing else runs yet, so there is no need to pause between steps.
+        }
+        List<List<Integer>> voters = IntStream.range(0, members.size() * FOUNDING_GROUPS_PER_NODE)
+                .mapToObj(group -> teams.of(group % members.size()))
+                .toList();
+        return genesis(clusterId, members, voters, teams.of(0));
+    }
+
+    /** A first map with equal ranges on the given voters. The planner leaves it alone until the members change. */
+    public static ClusterMap genesis(
+            String clusterId, List<Member> founders, List<List<Integer>> voters, List<Integer> directoryVoters) {
+        List<Member> members = admitted(founders);
+        List<Group> groups = new ArrayList<>();
+        for (int i = 0; i < voters.size(); i++) {
+            int start = (int) ((long) Slots.COUNT * i / voters.size());
+            int end = (int) ((long) Slots.COUNT * (i + 1) / voters.size());
+            groups.add(Group.founded(start, end, voters.get(i), 1));
+        }
+        groups.add(Group.founded(Slots.DIRECTORY, Slots.DIRECTORY + 1, directoryVoters, 1));
+        return new ClusterMap(
+                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true), members, groups);
+    }
+
+    private static List<Member> admitted(List<Member> founders) {
         List<Member> members = founders.stream()
                 .map(founder -> founder.as(founder.id(), Member.State.ACTIVE, 1))
                 .sorted(Comparator.comparingInt(Member::id))
@@ -62,20 +90,7 @@ public final class ClusterMap {
                 || members.stream().map(Member::address).distinct().count() < members.size()) {
             throw new IllegalArgumentException("a cluster needs founders, each with an id and an address of its own");
         }
-        Teams teams = new Teams(members, List.of());
-        while (!teams.advance()) {
-            // Nothing else runs yet, so there is no need to pause between steps.
-        }
-        int count = members.size() * FOUNDING_GROUPS_PER_NODE;
-        List<Group> groups = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            int start = (int) ((long) Slots.COUNT * i / count);
-            int end = (int) ((long) Slots.COUNT * (i + 1) / count);
-            groups.add(Group.founded(start, end, teams.of(i % members.size()), 1));
-        }
-        groups.add(Group.founded(Slots.DIRECTORY, Slots.DIRECTORY + 1, teams.of(0), 1));
-        return new ClusterMap(
-                new Header(clusterId, 1, 1, 1, 0, members.getLast().id() + 1, true), members, groups);
+        return members;
     }
 
     public String clusterId() {
