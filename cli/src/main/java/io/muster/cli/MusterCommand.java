@@ -42,6 +42,7 @@ import picocli.CommandLine.ScopeType;
             SafeToStopCommand.class,
             DrainCommand.class,
             ForceRecoveryCommand.class,
+            SimulateCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MusterCommand {

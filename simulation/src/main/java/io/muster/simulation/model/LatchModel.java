@@ -4,7 +4,7 @@ import io.muster.protocol.Status;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** The count is -1 until it has been set. */
+/** The count is -1 until it has been set. Every {@code init} of one latch must give the same count. */
 record LatchModel(
         long count, SortedSet<String> counted, @Override SortedSet<Integer> waiters) implements Model {
     static final LatchModel UNSET = new LatchModel(-1, new TreeSet<>(), new TreeSet<>());
@@ -17,7 +17,7 @@ record LatchModel(
                 yield count < 0 ? withCount(request.number(0), counted, answers) : this;
             }
             case "count" -> {
-                answers.ok(call, count < 0 ? null : count);
+                answers.expect(call, (count < 0 ? Result.error(Status.FAILED) : Result.ok(count))::equals);
                 yield this;
             }
             case "count-down" -> countDown(call, request, answers);

@@ -29,6 +29,10 @@ public record Request(String type, String name, String method, List<@Nullable Ob
         return READS.contains(method);
     }
 
+    public boolean isWait() {
+        return method.equals("await") || method.equals("take");
+    }
+
     public boolean hasWaitLimit() {
         return waitLimitMillis != CallHeader.NO_WAIT_LIMIT;
     }

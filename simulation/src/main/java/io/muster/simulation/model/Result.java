@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a call ended. An error's message is left out, since the promises say nothing of its words. */
 public record Result(Status status, @Nullable Object value) {
+    public static final Result NO_ANSWER = error(Status.NO_ANSWER);
+
     public static Result ok(@Nullable Object value) {
         return new Result(Status.OK, comparable(value));
     }

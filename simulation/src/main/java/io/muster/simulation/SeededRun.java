@@ -1,0 +1,117 @@
+package io.muster.simulation;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.fault.Nemesis;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Tally;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.kernel.World;
+import io.muster.simulation.workload.RandomCalls;
+import io.muster.simulation.workload.ShortNamespace;
+import io.muster.simulation.workload.TrainingRun;
+import io.muster.simulation.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One seed's story: a cluster, work and faults are drawn; the faults stop; the work must finish; all is checked. */
+public final class SeededRun {
+    private static final long PROGRESS_LIMIT = 3 * MINUTE;
+    private static final long AUDIT_INTERVAL = 500 * MILLISECOND;
+
+    private final World world;
+    private final Dice dice;
+    private final Cluster cluster;
+    private final List<Workload> workloads = new ArrayList<>();
+
+    /** The violation is null if the run kept every promise. */
+    public record Outcome(
+            long seed,
+            long traceHash,
+            long simulatedNanos,
+            Tally tally,
+            @Nullable Throwable violation) {}
+
+    private SeededRun(World world) {
+        this.world = world;
+        this.dice = world.newDice();
+        Setup setup = Setup.draw(dice);
+        world.note("setup", setup);
+        this.cluster = new Cluster(world, setup);
+    }
+
+    public static Outcome run(long seed, @Nullable Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Throwable violation = null;
+        try {
+            new SeededRun(world).play();
+        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+            violation = e;
+        }
+        return new Outcome(seed, world.traceHash(), world.now(), world.tally(), violation);
+    }
+
+    private void play() {
+        long turmoil = dice.nextLong(3 * SECOND, 10 * SECOND);
+        startWork(turmoil);
+        auditRegularly();
+        world.runFor(dice.nextLong(500 * MILLISECOND));
+        Nemesis nemesis = new Nemesis(cluster);
+        world.runFor(turmoil);
+        world.note("nemesis", "stops");
+        nemesis.stop();
+
+        await("the operator's calls", cluster.operator()::isIdle);
+        workloads.forEach(Workload::finish);
+        await("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished));
+        cluster.history().check();
+        await("a healthy cluster", () -> cluster.health().isHealthy());
+        cluster.compareReplicas();
+    }
+
+    private void startWork(long turmoil) {
+        boolean training = dice.chance(0.6);
+        if (training) {
+            cluster.operator()
+                    .createNamespace(
+                            "training", namespace -> workloads.add(new TrainingRun(cluster, namespace, turmoil)));
+        }
+        if (!training || dice.chance(0.7)) {
+            workloads.add(new RandomCalls(cluster, null));
+        }
+        if (dice.chance(0.3)) {
+            long lifetime = dice.nextLong(turmoil);
+            cluster.operator()
+                    .createNamespace(
+                            "short", namespace -> workloads.add(new ShortNamespace(cluster, namespace, lifetime)));
+        }
+    }
+
+    private void auditRegularly() {
+        world.after(AUDIT_INTERVAL, () -> {
+            cluster.compareReplicas();
+            auditRegularly();
+        });
+    }
+
+    private void await(String what, BooleanSupplier goal) {
+        if (!world.pollUntil(goal, 100 * MILLISECOND, PROGRESS_LIMIT)) {
+            cluster.history().check(); // A wrong answer matters more, and may be the cause.
+            for (Machine machine : cluster.members()) {
+                machine.replicas().forEach(replica -> world.note(machine, replica));
+            }
+            cluster.newestMap().groups().forEach(group -> world.note("map", group));
+            cluster.newestMap().members().forEach(member -> world.note("map", member));
+            throw new Violation("no progress after the faults stopped: still waiting for " + what + "; "
+                    + cluster.health().problems());
+        }
+    }
+}

@@ -1,0 +1,185 @@
+package io.muster.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.placement.ClusterHealth;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.ReplicaReport;
+import io.muster.simulation.check.History;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Machines that run real nodes, the network between them, and the history of the clients that use them. */
+public final class Cluster {
+    private final World world;
+    private final Setup setup;
+    private final Dice dice;
+    private final PeerNetwork network;
+    private final Audit audit;
+    private final History history = new History();
+    private final Operator operator = new Operator(this);
+    private final List<Machine> machines = new ArrayList<>();
+    private final Map<String, Machine> byAddress = new HashMap<>();
+    private final Map<Integer, Machine> byId = new HashMap<>();
+    private final List<SimulatedClient> clients = new ArrayList<>();
+    private final ClusterMap foundingMap;
+    private ClusterMap newestMap;
+    private BiConsumer<Machine, Moment> watcher = (_, _) -> {};
+
+    /** The founders start as soon as the world runs. */
+    public Cluster(World world, Setup setup) {
+        this.world = world;
+        this.setup = setup;
+        this.dice = world.newDice();
+        this.network = new PeerNetwork(world, setup.networkLatency);
+        this.audit = new Audit(world);
+        this.foundingMap = setup.foundingMap();
+        this.newestMap = foundingMap;
+        for (int id = 0; id < setup.nodes; id++) {
+            seat(addMachine(), id, true);
+        }
+    }
+
+    public World world() {
+        return world;
+    }
+
+    public PeerNetwork network() {
+        return network;
+    }
+
+    public History history() {
+        return history;
+    }
+
+    public Operator operator() {
+        return operator;
+    }
+
+    /** Every machine that ever was, in the order they came. */
+    public List<Machine> machines() {
+        return List.copyOf(machines);
+    }
+
+    public List<Machine> members() {
+        return machines.stream().filter(Machine::isMember).toList();
+    }
+
+    public Machine machineOf(int node) {
+        return requireNonNull(byId.get(node), "no such node");
+    }
+
+    /** A client with a generated id that may use any node. */
+    public SimulatedClient connect(String label, @Nullable Namespace namespace) {
+        return connect(label, builder(), namespace);
+    }
+
+    public SimulatedClient connectAs(String name, @Nullable Namespace namespace) {
+        return connect(name, builder().clientName(name), namespace);
+    }
+
+    public SimulatedClient connect(String label, Muster.Builder builder, @Nullable Namespace namespace) {
+        SimulatedClient client = new SimulatedClient(this, label + "." + clients.size(), builder, namespace);
+        clients.add(client);
+        return client;
+    }
+
+    public List<SimulatedClient> liveClients() {
+        return clients.stream().filter(client -> client.process().isAlive()).toList();
+    }
+
+    /** For a client that knows every member, and never gives up on a call. */
+    public Muster.Builder builder() {
+        return Muster.builder()
+                .addresses(members().stream().map(Machine::address).toList())
+                .deadline(SimulatedClient.PATIENT);
+    }
+
+    /** The newest map that any node has been seen to hold. */
+    public ClusterMap newestMap() {
+        for (RunningNode node : running()) {
+            if (node.node().map().version() > newestMap.version()) {
+                newestMap = node.node().map();
+            }
+        }
+        return newestMap;
+    }
+
+    /** What {@code muster status} would say if every running node answered at this instant. */
+    public ClusterHealth health() {
+        Map<Integer, List<ReplicaReport>> answers = new TreeMap<>();
+        running().stream().map(RunningNode::status).forEach(status -> answers.put(status.node(), status.replicas()));
+        return ClusterHealth.of(newestMap(), answers);
+    }
+
+    /** Throws if any replica's digest differs from one that was seen earlier at the same index. */
+    public void compareReplicas() {
+        running().forEach(audit::compare);
+    }
+
+    /** The watcher is called from inside the node, so it may only schedule what it wants to do. */
+    public void onMoment(BiConsumer<Machine, Moment> watcher) {
+        this.watcher = watcher;
+    }
+
+    private List<RunningNode> running() {
+        return machines.stream().map(Machine::running).filter(Objects::nonNull).toList();
+    }
+
+    void reached(Machine machine, Moment moment) {
+        world.count(machine, moment.description());
+        watcher.accept(machine, moment);
+    }
+
+    Machine addMachine() {
+        Machine machine = new Machine(this, machines.size());
+        machines.add(machine);
+        byAddress.put(machine.address(), machine);
+        return machine;
+    }
+
+    void seat(Machine machine, int node, boolean founder) {
+        byId.put(node, machine);
+        machine.seat(node, founder);
+    }
+
+    void learn(ClusterMap map) {
+        newestMap = map.version() > newestMap.version() ? map : newestMap;
+    }
+
+    /** Null for a node that has been given an id and has not heard so yet. */
+    @Nullable
+    Machine findMachine(int node) {
+        return byId.get(node);
+    }
+
+    Machine machineAt(String address) {
+        return requireNonNull(byAddress.get(address), address);
+    }
+
+    ClusterMap foundingMap() {
+        return foundingMap;
+    }
+
+    Setup setup() {
+        return setup;
+    }
+
+    Audit audit() {
+        return audit;
+    }
+
+    Dice dice() {
+        return dice;
+    }
+}

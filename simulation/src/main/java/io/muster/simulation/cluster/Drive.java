@@ -1,0 +1,70 @@
+package io.muster.simulation.cluster;
+
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.SimulatedProcess;
+import io.muster.simulation.kernel.World;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** A machine's disk, and the time that its work takes. */
+public final class Drive {
+    private final World world;
+    private final Dice dice;
+    private final MemoryDisk disk;
+    private final long latency;
+    private final List<Runnable> underWay = new ArrayList<>();
+    private long stalledUntil;
+
+    Drive(World world, long latency) {
+        this.world = world;
+        this.dice = world.newDice();
+        this.disk = new MemoryDisk(dice.split());
+        this.latency = latency;
+    }
+
+    public MemoryDisk disk() {
+        return disk;
+    }
+
+    /** No write or sync ends in this time, while the rest of the node runs on. */
+    public void stall(long duration) {
+        stalledUntil = Math.max(stalledUntil, world.now() + duration);
+    }
+
+    public void endStall() {
+        stalledUntil = 0;
+    }
+
+    Executor writerFor(SimulatedProcess process) {
+        return task -> {
+            if (process.isAlive()) {
+                underWay.add(task);
+                runWhenReady(process, task, dice.nextLong(latency / 2, 2 * latency));
+            }
+        };
+    }
+
+    private void runWhenReady(SimulatedProcess process, Runnable task, long delay) {
+        process.after(delay, () -> {
+            if (world.now() < stalledUntil) {
+                runWhenReady(process, task, Math.min(stalledUntil - world.now(), 50 * latency));
+            } else {
+                underWay.remove(task);
+                task.run();
+            }
+        });
+    }
+
+    /** The process has died, and the work that was under way stops after any of its system calls. */
+    void interrupt() {
+        for (Runnable task : List.copyOf(underWay)) {
+            disk.haltAfter(dice.oneOf(0, 1, 1, 2, 3, 5, 8));
+            task.run();
+            world.tally().count("died in the middle of a write");
+        }
+        underWay.clear();
+        disk.crashProcess();
+    }
+}

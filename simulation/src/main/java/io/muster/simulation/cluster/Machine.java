@@ -1,0 +1,285 @@
+package io.muster.simulation.cluster;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.muster.node.Seat;
+import io.muster.placement.ReplicaReport;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.SimulatedProcess;
+import io.muster.simulation.kernel.World;
+import io.muster.storage.LogStore;
+import io.muster.storage.Store;
+import io.muster.storage.StoreThreads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with one node's disk. Like a service manager, it restarts a node that stops of its own accord. */
+public final class Machine {
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final int index;
+    private final Drive drive;
+    private int id = -1;
+    private int lives;
+    private boolean founding;
+    private @Nullable SimulatedProcess process;
+    private @Nullable RunningNode running;
+    private @Nullable RunningNode unmourned;
+    private boolean hasPower = true;
+    private boolean wanted;
+    private boolean retired;
+    private long hiddenFromClientsUntil;
+    private long packetsSent;
+    private long bytesSent;
+
+    Machine(Cluster cluster, int index) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.newDice();
+        this.index = index;
+        this.drive = new Drive(world, cluster.setup().diskLatency);
+    }
+
+    static String addressOf(int index) {
+        return "machine-" + index + ":7400";
+    }
+
+    int index() {
+        return index;
+    }
+
+    /** Its node's id, or -1 until it has joined. */
+    public int id() {
+        return id;
+    }
+
+    public String address() {
+        return addressOf(index);
+    }
+
+    public Drive drive() {
+        return drive;
+    }
+
+    /** Null while the node is down. */
+    public @Nullable RunningNode running() {
+        return running;
+    }
+
+    boolean hasPower() {
+        return hasPower;
+    }
+
+    /** Whether its node is in the cluster, as far as the node knows. */
+    public boolean isMember() {
+        return id >= 0 && !retired;
+    }
+
+    public List<ReplicaReport> replicas() {
+        return running == null ? List.of() : running.status().replicas();
+    }
+
+    public Optional<ReplicaReport> replica(int group) {
+        return replicas().stream().filter(replica -> replica.group() == group).findAny();
+    }
+
+    public long packetsSent() {
+        return packetsSent;
+    }
+
+    public long bytesSent() {
+        return bytesSent;
+    }
+
+    void countSent(int bytes) {
+        packetsSent++;
+        bytesSent += bytes;
+    }
+
+    /** Stalls every client's connection to this machine, new ones too. */
+    public void hideFromClients(long duration) {
+        hiddenFromClientsUntil = Math.max(hiddenFromClientsUntil, world.now() + duration);
+    }
+
+    long hiddenFromClientsUntil() {
+        return hiddenFromClientsUntil;
+    }
+
+    /** A founder writes its empty replicas at its first start, and never again. */
+    void seat(int node, boolean founder) {
+        id = node;
+        founding = founder;
+        start();
+    }
+
+    /** Does nothing if the node is up already, or has left the cluster. */
+    public void start() {
+        wanted = true;
+        if (process != null || !isMember()) {
+            return;
+        }
+        hasPower = true;
+        mourn();
+        double drift = cluster.setup().clockDrift * dice.nextDouble(-1, 1);
+        SimulatedProcess life = new SimulatedProcess(world, this + "." + ++lives, drift);
+        process = life;
+        Executor writer = drive.writerFor(life);
+        StoreThreads threads = new StoreThreads(writer, writer, task -> onNodeThread(life, task), this::diskFailed);
+        Store store = new LogStore(drive.disk(), cluster.setup().store, threads, dice.split());
+        try {
+            boot(life, new WatchedStore(store, this, cluster.audit(), this::reached));
+        } catch (UncheckedIOException e) {
+            diskFailed(e.getCause());
+        }
+    }
+
+    private void boot(SimulatedProcess life, Store store) {
+        Store.Contents contents = store.load();
+        if (contents.damaged()) {
+            world.count(this, "started on a damaged log");
+        }
+        Seat seat = Seat.load(contents);
+        if (seat != null) {
+            running = new RunningNode(cluster, this, life, seat, store, contents);
+            reached(Moment.STARTED);
+            return;
+        }
+        if (cluster.newestMap().hasRemoved(id)) {
+            retire(); // A real node with a blank disk would join under a new id.
+            return;
+        }
+        if (founding) {
+            new Seat(id, cluster.foundingMap()).found(store);
+        } else {
+            world.count(this, "started on a blank disk");
+            new Seat(id, cluster.newestMap()).join(store);
+        }
+        founding = false;
+        store.flush();
+        restartOnceSynced(life, store);
+    }
+
+    private void restartOnceSynced(SimulatedProcess life, Store store) {
+        life.after(MILLISECOND, () -> {
+            if (store.synced() < store.written()) {
+                restartOnceSynced(life, store);
+            } else {
+                end();
+                start();
+            }
+        });
+    }
+
+    private void onNodeThread(SimulatedProcess life, Runnable task) {
+        if (life.isAlive() && running != null) {
+            running.execute(task);
+        } else {
+            life.after(0, task);
+        }
+    }
+
+    private void diskFailed(@Nullable IOException failure) {
+        if (process != null) {
+            world.note(this, requireNonNull(failure));
+            world.count(this, "node stopped by its disk");
+            end();
+            mourn();
+            world.after(dice.spread(50 * MILLISECOND, SECOND), () -> {
+                if (wanted) {
+                    start();
+                }
+            });
+        }
+    }
+
+    /** As SIGKILL: peers see its connections close, and what it wrote stays in the page cache. */
+    public void crash() {
+        world.note(this, "is killed");
+        exit();
+    }
+
+    /** Peers hear nothing until the machine is back, and any part of what was not synced is lost. */
+    public void cutPower() {
+        world.note(this, "loses power");
+        wanted = false;
+        end();
+        hasPower = false;
+        drive.disk().losePower();
+    }
+
+    /** As SIGTERM. The node exits when it is ready. */
+    public void stopGracefully() {
+        if (running != null) {
+            world.note(this, "is asked to stop");
+            running.beginShutdown();
+        }
+    }
+
+    /** As SIGSTOP, and SIGCONT when the returned task is run. */
+    public Runnable pause() {
+        SimulatedProcess life = process;
+        if (life == null) {
+            return () -> {};
+        }
+        world.note(this, "is paused");
+        life.pause();
+        return life::resume;
+    }
+
+    void exit() {
+        wanted = false;
+        end();
+        if (hasPower) {
+            mourn();
+        }
+    }
+
+    void retire() {
+        world.count(this, "node left the cluster");
+        retired = true;
+        exit();
+    }
+
+    /** Starts a node that has left the cluster, from whatever its disk holds. */
+    public void comeOutOfRetirement() {
+        retired = false;
+        start();
+    }
+
+    private void end() {
+        if (process != null) {
+            process.kill();
+            process = null;
+            unmourned = running;
+            running = null;
+            drive.interrupt();
+        }
+    }
+
+    /** Lets the last life's peers and clients find out that it is over. */
+    private void mourn() {
+        if (unmourned != null) {
+            unmourned.closeSockets();
+            unmourned = null;
+        }
+    }
+
+    void reached(Moment moment) {
+        // Restoring its own snapshots and replaying its log is nothing new for a node.
+        if (running != null) {
+            cluster.reached(this, moment);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return id < 0 ? "newcomer" : "node" + id;
+    }
+}

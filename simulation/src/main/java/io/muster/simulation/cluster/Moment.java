@@ -1,0 +1,27 @@
+package io.muster.simulation.cluster;
+
+/** Instants in a node's life at which a fault is most likely to do harm. */
+public enum Moment {
+    STARTED("node started"),
+    /** A term, a vote or the progress of a recovery. */
+    RECORD_SAVED("replica record saved"),
+    LOG_CUT_BACK("log cut back"),
+    SNAPSHOT_BEGUN("snapshot begun"),
+    SNAPSHOT_ADOPTED("snapshot adopted"),
+    REFILL_BEGUN("refill from a peer begun"),
+    SPLIT("split applied"),
+    REPLICA_ERASED("replica erased"),
+    RANGE_CALL("namespace sealed or dropped in a group"),
+    RELEASE("waiters released"),
+    RETRY_RECOGNISED("retry met its record");
+
+    private final String description;
+
+    Moment(String description) {
+        this.description = description;
+    }
+
+    public String description() {
+        return description;
+    }
+}

@@ -1,0 +1,106 @@
+package io.muster.simulation.cluster;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.placement.Joining;
+import io.muster.placement.SystemTypes;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.Result;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Changes a cluster by the same calls as the command line, and insists until each has an answer. */
+public final class Operator {
+    private final Cluster cluster;
+    private int underWay;
+
+    Operator(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    public boolean isIdle() {
+        return underWay == 0;
+    }
+
+    /** The machine's node starts once the directory has given it an id. */
+    public Machine join() {
+        Machine machine = cluster.addMachine();
+        Object[] details =
+                Joining.arguments(cluster.setup().member(0, machine.index())).toArray();
+        insist(muster -> muster.callAsync(Joining.TYPE, Joining.NAME, Joining.METHOD, details), result -> {
+            Joining joining = Joining.fromResult(required(result).value());
+            cluster.learn(joining.map());
+            cluster.seat(machine, joining.node(), false);
+        });
+        return machine;
+    }
+
+    /** The directory may refuse, if too few nodes would be left. */
+    public void drain(Machine machine) {
+        insist(
+                muster -> muster.callAsync(SystemTypes.CLUSTER, SystemTypes.CLUSTER_OBJECT, "drain", machine.id()),
+                _ -> {});
+    }
+
+    /** Accepts the loss of whatever only the absent replicas hold. */
+    public Answer forceRecovery(Machine machine, int group) {
+        cluster.audit().forget();
+        SimulatedClient client = cluster.connect(
+                "operator", cluster.builder().addresses(machine.address()).pinned(), null);
+        return client.follow(client.muster().callAsync(Operation.NODE_TYPE, "any", "force-recovery", group));
+    }
+
+    public void createNamespace(String name, Consumer<Namespace> then) {
+        insist(
+                muster -> muster.namespaces()
+                        .findAsync(name)
+                        .thenCompose(found -> found.map(CompletableFuture::completedFuture)
+                                .orElseGet(() -> muster.namespaces().createAsync(name))),
+                result -> {
+                    if (result.value() instanceof Namespace namespace) {
+                        then.accept(namespace);
+                    } else {
+                        createNamespace(name, then); // An attempt of unknown outcome got in first.
+                    }
+                });
+    }
+
+    public void dropNamespace(Namespace namespace, Runnable then) {
+        cluster.history().dropAsked(namespace.generation());
+        insist(muster -> muster.namespaces().dropAsync(namespace), result -> {
+            required(result);
+            cluster.history().dropConfirmed(namespace.generation());
+            cluster.world().count("operator", "namespace dropped");
+            then.run();
+        });
+    }
+
+    private void insist(Function<Muster, CompletableFuture<?>> call, Consumer<Result> then) {
+        underWay++;
+        SimulatedClient client = cluster.connect("operator", null);
+        client.follow(call.apply(client.muster())).then(result -> {
+            client.kill();
+            boolean again = result.status() == Status.EXPIRED || result.status() == Status.FULL;
+            cluster.world().after(again ? 100 * MILLISECOND : 0, () -> {
+                underWay--;
+                if (again) {
+                    insist(call, then);
+                } else {
+                    then.accept(result);
+                }
+            });
+        });
+    }
+
+    private static Result required(Result result) {
+        if (!result.isOk()) {
+            throw new Violation("an operator's call was refused with " + result);
+        }
+        return result;
+    }
+}

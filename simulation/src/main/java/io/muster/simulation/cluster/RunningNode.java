@@ -1,0 +1,190 @@
+package io.muster.simulation.cluster;
+
+import static io.muster.simulation.kernel.Time.MICROSECOND;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.node.Lane;
+import io.muster.node.Network;
+import io.muster.node.Node;
+import io.muster.node.NodeStatus;
+import io.muster.node.Seat;
+import io.muster.node.Surroundings;
+import io.muster.node.relay.Connection;
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.node.relay.Session;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.SimulatedProcess;
+import io.muster.simulation.kernel.SimulatedThread;
+import io.muster.simulation.kernel.World;
+import io.muster.storage.Store;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a real {@link Node} and its relays, on simulated threads and links. It does the server's job. */
+public final class RunningNode {
+    private final Cluster cluster;
+    private final Machine machine;
+    private final World world;
+    private final Dice dice;
+    private final SimulatedProcess process;
+    private final SimulatedThread thread;
+    private final Store store;
+    private final Node node;
+    private final List<RelayThread> relays = new ArrayList<>();
+    private final Set<ClientSocket> sockets = new LinkedHashSet<>();
+    private final Set<Machine> peers = new LinkedHashSet<>();
+    private boolean stopping;
+
+    RunningNode(
+            Cluster cluster,
+            Machine machine,
+            SimulatedProcess process,
+            Seat seat,
+            Store store,
+            Store.Contents contents) {
+        this.cluster = cluster;
+        this.machine = machine;
+        this.world = cluster.world();
+        this.dice = world.newDice();
+        this.process = process;
+        this.store = store;
+        this.thread = new SimulatedThread(world, process, this::wakeDelay, this::turn);
+        WatchedStates states = new WatchedStates(cluster.setup().states(), machine::reached);
+        Surroundings surroundings = new Surroundings(
+                cluster.setup().member(machine.id(), machine.index()),
+                store,
+                new Links(),
+                thread,
+                process::nanoTime,
+                dice.split(),
+                states);
+        this.node = new Node(seat, contents, cluster.setup().node, surroundings);
+        for (int i = 0; i < cluster.setup().relays; i++) {
+            relays.add(new RelayThread());
+        }
+        thread.wake();
+    }
+
+    public Node node() {
+        return node;
+    }
+
+    public NodeStatus status() {
+        return node.status();
+    }
+
+    public Store store() {
+        return store;
+    }
+
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    /** Runs a task on the node's own thread. */
+    public void execute(Runnable task) {
+        thread.execute(task);
+    }
+
+    void beginShutdown() {
+        execute(() -> {
+            stopping = true;
+            node.beginShutdown();
+        });
+    }
+
+    private long wakeDelay() {
+        return dice.nextLong(MICROSECOND, cluster.setup().wakeDelay);
+    }
+
+    private long turn() {
+        boolean more = node.turn();
+        if (node.isRemoved()) {
+            machine.retire();
+        } else if (stopping && node.isReadyToStop()) {
+            world.count(machine, "graceful stop completed");
+            machine.exit();
+        }
+        return more ? 0 : Node.TICK_MILLIS * MILLISECOND;
+    }
+
+    void receive(Machine from, byte @Nullable [] packet) {
+        int peer = from.id();
+        if (packet == null) {
+            execute(() -> node.linkClosed(peer));
+        } else {
+            peers.add(from);
+            execute(() -> node.receive(peer, packet.clone()));
+        }
+    }
+
+    RelayThread accept(ClientSocket socket) {
+        sockets.add(socket);
+        return dice.pick(relays);
+    }
+
+    void forget(ClientSocket socket) {
+        sockets.remove(socket);
+    }
+
+    /** What the kernel does for a process that has ended. */
+    void closeSockets() {
+        peers.forEach(peer -> cluster.network().tellClosed(machine, peer));
+        sockets.forEach(ClientSocket::closeFromNode);
+    }
+
+    @Override
+    public String toString() {
+        return process.toString();
+    }
+
+    private final class Links implements Network {
+        @Override
+        public void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
+            Machine to = cluster.findMachine(peer);
+            if (to == null || (address == null && !peers.contains(to))) {
+                process.after(cluster.network().delay(), () -> execute(() -> node.linkClosed(peer)));
+                return;
+            }
+            peers.add(to);
+            byte[] bytes = Arrays.copyOf(packet, length);
+            world.witness(bytes);
+            machine.countSent(length);
+            cluster.network().send(new PeerNetwork.Packet(machine, to, lane, bytes));
+        }
+
+        @Override
+        public void reset(int peer) {
+            Machine to = cluster.findMachine(peer);
+            if (to != null) {
+                cluster.network().tellClosed(machine, to);
+            }
+        }
+    }
+
+    final class RelayThread implements Executor {
+        private final SimulatedThread thread =
+                new SimulatedThread(world, process, RunningNode.this::wakeDelay, this::turn);
+        private final Relay relay = node.newRelay(thread);
+
+        @Override
+        public void execute(Runnable task) {
+            thread.execute(task);
+        }
+
+        Session open(Connection connection) {
+            return relay.open(connection, _ -> Role.OPERATOR);
+        }
+
+        private long turn() {
+            relay.turn();
+            return relay.hasPending() ? Relay.TICK_MILLIS * MILLISECOND : SimulatedThread.SLEEP;
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.muster.simulation.cluster;
+
+import static io.muster.simulation.kernel.Time.MICROSECOND;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.node.NodeSettings;
+import io.muster.objects.BuiltInTypes;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Member;
+import io.muster.placement.SystemTypes;
+import io.muster.simulation.kernel.Dice;
+import io.muster.state.GroupState;
+import io.muster.state.GroupStates;
+import io.muster.storage.StoreSettings;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a simulated cluster is made of. A new one has the settings that Muster ships with, on fast hardware. */
+public final class Setup {
+    private static final long MEMORY_BYTES = 1L << 30;
+
+    final int nodes;
+    int relays = 1;
+    long networkLatency = 200 * MICROSECOND;
+    long diskLatency = MILLISECOND;
+    long wakeDelay = 50 * MICROSECOND;
+    double clockDrift;
+    NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
+    StoreSettings store = StoreSettings.defaults();
+    private int groups;
+    private int replicas = ClusterMap.REPLICAS;
+    private IntFunction<String> zones = _ -> "";
+
+    public Setup(int nodes) {
+        this.nodes = nodes;
+    }
+
+    /** Mostly small thresholds, so that a few seconds see what would take a real cluster hours. */
+    public static Setup draw(Dice dice) {
+        Setup setup = new Setup(dice.oneOf(1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7));
+        if (dice.chance(0.9)) {
+            setup.groups(dice.between(1, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.REPLICAS);
+        }
+        setup.relays = dice.between(1, 2);
+        setup.networkLatency = dice.spread(50 * MICROSECOND, 10 * MILLISECOND);
+        setup.diskLatency = dice.spread(100 * MICROSECOND, 20 * MILLISECOND);
+        setup.wakeDelay = dice.spread(10 * MICROSECOND, 2 * MILLISECOND);
+        setup.clockDrift = dice.oneOf(0, 0, 1, 20) / 100.0;
+        setup.store = new StoreSettings(dice.spread(2 << 10, 1 << 20), dice.oneOf(0, 2), dice.spread(256, 1 << 20));
+        NodeSettings usual = setup.node;
+        setup.node = new NodeSettings(
+                usual.timing(),
+                usual.stateBytes(),
+                dice.spread(256, 1 << 20),
+                dice.chance(0.2) ? dice.spread(512, 64 << 10) : usual.queuedBytes(),
+                dice.spread(2 << 10, 1 << 20),
+                usual.diskReserveBytes(),
+                dice.oneOf(500, 5_000),
+                dice.oneOf(2_000, 5_000, 120_000),
+                usual.housekeeping()
+                        .withGraceMillis(dice.oneOf(1_000, 3_000, 30_000))
+                        .withSettleMillis(dice.oneOf(0, 300))
+                        .withMovesPerNode(dice.oneOf(3, 20)));
+        return setup;
+    }
+
+    /** In place of the usual first map: group i is on the nodes from i on, and the directory is with group 0. */
+    public Setup groups(int count, int replicasEach) {
+        groups = count;
+        replicas = replicasEach;
+        return this;
+    }
+
+    public Setup zones(IntFunction<String> zoneOfMachine) {
+        zones = zoneOfMachine;
+        return this;
+    }
+
+    public Setup segmentBytes(long bytes) {
+        store = store.withSegmentBytes(bytes);
+        return this;
+    }
+
+    public Setup node(UnaryOperator<NodeSettings> change) {
+        node = change.apply(node);
+        return this;
+    }
+
+    GroupState.Factory states() {
+        return new GroupStates(
+                Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
+                        .toList(),
+                node.forgetAfterMillis());
+    }
+
+    Member member(int id, int machine) {
+        return Member.of(id, Machine.addressOf(machine), "", "", zones.apply(machine), "");
+    }
+
+    ClusterMap foundingMap() {
+        List<Member> founders =
+                IntStream.range(0, nodes).mapToObj(id -> member(id, id)).toList();
+        if (groups == 0) {
+            return ClusterMap.genesis("simulated", founders);
+        }
+        List<List<Integer>> voters = IntStream.range(0, groups)
+                .mapToObj(group -> IntStream.range(0, Math.min(replicas, nodes))
+                        .mapToObj(replica -> (group + replica) % nodes)
+                        .toList())
+                .toList();
+        return ClusterMap.genesis("simulated", founders, voters, voters.getFirst());
+    }
+
+    @Override
+    public String toString() {
+        return nodes + " nodes, "
+                + (groups == 0 ? "the usual groups" : groups + " groups of " + Math.min(replicas, nodes))
+                + ", network " + networkLatency / MICROSECOND + " us, disk " + diskLatency / MICROSECOND
+                + " us, drift " + clockDrift + ", " + store + ", " + node;
+    }
+}

@@ -1,0 +1,172 @@
+package io.muster.simulation.cluster;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.client.Namespace;
+import io.muster.client.OutcomeUnknownException;
+import io.muster.client.engine.Environment;
+import io.muster.client.engine.Link;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Status;
+import io.muster.simulation.check.Attempt;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.SimulatedProcess;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.kernel.World;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A process that uses the real client library. What it sends and gets back goes into the cluster's history. */
+public final class SimulatedClient {
+    /** Longer than any run. */
+    public static final Duration PATIENT = Duration.ofHours(1);
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final SimulatedProcess process;
+    private final Muster muster;
+    private final long namespace;
+    private @Nullable ClientSocket socket;
+    private int unanswered;
+
+    SimulatedClient(Cluster cluster, String label, Muster.Builder builder, @Nullable Namespace namespace) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.newDice();
+        this.process = new SimulatedProcess(world, label, 0);
+        this.namespace = namespace == null ? CallHeader.DEFAULT_NAMESPACE : namespace.generation();
+        this.muster = (namespace == null ? builder : builder.namespace(namespace)).build(new Surroundings());
+    }
+
+    public SimulatedProcess process() {
+        return process;
+    }
+
+    public Muster muster() {
+        return muster;
+    }
+
+    /** The connection that the library opened last. */
+    public @Nullable ClientSocket socket() {
+        return socket;
+    }
+
+    public boolean awaitsAnswers() {
+        return process.isAlive() && unanswered > 0;
+    }
+
+    /** Dies as a process does: its connection closes after what it had written. */
+    public void kill() {
+        process.kill();
+        if (socket != null) {
+            socket.close();
+        }
+    }
+
+    /** Calls as a client with a generated id does: a read is not recorded. */
+    public Answer call(Request request) {
+        return call(request, muster, null);
+    }
+
+    /**
+     * Calls through a view of this client. Under a generated id, a wait that misses its deadline is resumed.
+     *
+     * @param identity for a named client, what all its runs call this step of their program
+     */
+    public Answer call(Request request, Muster view, @Nullable String identity) {
+        world.note(process, request);
+        Attempt attempt = cluster.history().sent(process.toString(), namespace, identity, request);
+        Answer answer = new Answer(attempt);
+        follow(submit(request, view, identity != null)).then(result -> {
+            world.note(process, world.isTracing() ? request + " -> " + result : "");
+            cluster.history().answered(attempt, result);
+            answer.give(result);
+        });
+        return answer;
+    }
+
+    private CompletableFuture<@Nullable Object> submit(Request request, Muster view, boolean named) {
+        Object[] arguments = request.arguments().stream().map(Result::encodable).toArray();
+        if (!request.isWait()) {
+            return request.isRead() && !named
+                    ? view.readAsync(request.type(), request.name(), request.method(), arguments)
+                    : view.callAsync(request.type(), request.name(), request.method(), arguments);
+        }
+        Muster limited =
+                request.hasWaitLimit() ? view.withWaitLimit(Duration.ofMillis(request.waitLimitMillis())) : view;
+        return limited.awaitAsync(request.type(), request.name(), request.method(), arguments)
+                .exceptionallyCompose(failure -> {
+                    if (named || !missedDeadline(failure)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    world.count(process, "wait resumed after a deadline");
+                    return submit(request, muster, false);
+                });
+    }
+
+    private static boolean missedDeadline(Throwable failure) {
+        return failure instanceof OutcomeUnknownException unknown && unknown.status() == Status.NO_ANSWER;
+    }
+
+    /** Follows a call that is no part of the history. */
+    public Answer follow(CompletableFuture<?> future) {
+        Answer answer = new Answer(process.toString());
+        unanswered++;
+        // A future swallows what its callbacks throw, so the work is done in an event of its own.
+        future.whenComplete((value, failure) -> process.after(0, () -> {
+            unanswered--;
+            answer.give(failure == null ? Result.ok(value) : resultOf(failure));
+        }));
+        return answer;
+    }
+
+    private Result resultOf(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (!(cause instanceof MusterException error)) {
+            throw new Violation(process + " got an exception that the client does not document", failure);
+        }
+        world.note(process, error);
+        world.tally().count("answer " + error.status() + (error instanceof DidNotHappenException ? "" : " (unknown)"));
+        boolean statusSaysUnknown = error.status().outcome() == Status.Outcome.UNKNOWN;
+        if (error instanceof DidNotHappenException) {
+            return Result.error(statusSaysUnknown ? Status.NOT_SENT : error.status());
+        }
+        return statusSaysUnknown ? Result.error(error.status()) : Result.NO_ANSWER;
+    }
+
+    @Override
+    public String toString() {
+        return process.toString();
+    }
+
+    private final class Surroundings implements Environment {
+        @Override
+        public long nanoTime() {
+            return process.nanoTime();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return dice;
+        }
+
+        @Override
+        public Link open(String address, Link.Listener listener) {
+            world.note(process, "connects to " + address);
+            socket = new ClientSocket(cluster, process, cluster.machineAt(address), listener);
+            return socket;
+        }
+
+        @Override
+        public void wakeAt(long nanos, Runnable tick) {
+            process.after(nanos - process.nanoTime(), tick);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.muster.simulation.cluster;
+
+import io.muster.protocol.CallView;
+import io.muster.state.GroupState;
+import io.muster.state.HotObject;
+import io.muster.state.Replies;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a node's group states, tells the simulator what happens to them, and lets it take their digests. */
+final class WatchedStates implements GroupState.Factory {
+    private final GroupState.Factory states;
+    private final Consumer<Moment> moments;
+
+    WatchedStates(GroupState.Factory states, Consumer<Moment> moments) {
+        this.states = states;
+        this.moments = moments;
+    }
+
+    @Override
+    public GroupState empty(int start, int end) {
+        return new Watched(states.empty(start, end));
+    }
+
+    @Override
+    public GroupState.Restorer restorer() {
+        moments.accept(Moment.REFILL_BEGUN);
+        GroupState.Restorer restorer = states.restorer();
+        return new GroupState.Restorer() {
+            @Override
+            public void add(byte[] chunk) {
+                restorer.add(chunk);
+            }
+
+            @Override
+            public GroupState finish() {
+                return new Watched(restorer.finish());
+            }
+        };
+    }
+
+    /** Empty while the node has an image of its own open. */
+    static OptionalLong digest(GroupState state) {
+        Watched watched = (Watched) state;
+        if (watched.imageOpen) {
+            return OptionalLong.empty();
+        }
+        GroupState.Image image = watched.state.freeze();
+        while (image.nextChunk() != null) {
+            // Only the digest is wanted.
+        }
+        return OptionalLong.of(image.digest());
+    }
+
+    private final class Watched implements GroupState {
+        private final GroupState state;
+        private boolean imageOpen;
+
+        Watched(GroupState state) {
+            this.state = state;
+        }
+
+        @Override
+        public void apply(CallView call, int origin, long tag, boolean full, Replies replies) {
+            long waiters = state.waiterCount();
+            state.apply(call, origin, tag, full, replies);
+            if (state.waiterCount() < waiters) {
+                moments.accept(Moment.RELEASE);
+            } else if (call.isSystem() && start() != Slots.DIRECTORY) {
+                moments.accept(Moment.RANGE_CALL);
+            }
+        }
+
+        @Override
+        public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
+            boolean answered = state.answerRetry(call, origin, tag, replies);
+            if (answered) {
+                moments.accept(Moment.RETRY_RECOGNISED);
+            }
+            return answered;
+        }
+
+        @Override
+        public GroupState splitOff(int slot) {
+            moments.accept(Moment.SPLIT);
+            return new Watched(state.splitOff(slot));
+        }
+
+        @Override
+        public long objectCount() {
+            return state.objectCount();
+        }
+
+        @Override
+        public Image freeze() {
+            Image image = state.freeze();
+            imageOpen = true;
+            return new Image() {
+                @Override
+                public byte @Nullable [] nextChunk() {
+                    byte[] chunk = image.nextChunk();
+                    imageOpen = chunk != null;
+                    return chunk;
+                }
+
+                @Override
+                public long digest() {
+                    return image.digest();
+                }
+
+                @Override
+                public void abandon() {
+                    imageOpen = false;
+                    image.abandon();
+                }
+            };
+        }
+
+        @Override
+        public int start() {
+            return state.start();
+        }
+
+        @Override
+        public int end() {
+            return state.end();
+        }
+
+        @Override
+        public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+            state.advance(elapsedMillis, clusterTime, replies);
+        }
+
+        @Override
+        public long millisUntilDue() {
+            return state.millisUntilDue();
+        }
+
+        @Override
+        public long clusterTime() {
+            return state.clusterTime();
+        }
+
+        @Override
+        public void read(CallView call, int origin, long tag, Replies replies) {
+            state.read(call, origin, tag, replies);
+        }
+
+        @Override
+        public List<HotObject> takeHottest() {
+            return state.takeHottest();
+        }
+
+        @Override
+        public long bytes() {
+            return state.bytes();
+        }
+
+        @Override
+        public long waiterCount() {
+            return state.waiterCount();
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.muster.simulation.cluster;
+
+import io.muster.storage.Store;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.Consumer;
+
+/** Passes everything on to a node's store, and tells the simulator what it sees. */
+final class WatchedStore implements Store {
+    private final Store store;
+    private final Machine machine;
+    private final Audit audit;
+    private final Consumer<Moment> moments;
+    private final Int2LongMap lastIndexByGroup = new Int2LongOpenHashMap();
+
+    WatchedStore(Store store, Machine machine, Audit audit, Consumer<Moment> moments) {
+        this.store = store;
+        this.machine = machine;
+        this.audit = audit;
+        this.moments = moments;
+    }
+
+    @Override
+    public void append(int group, long index, long term, byte[] entry) {
+        audit.appended(machine, group, index, term, entry);
+        if (lastIndexByGroup.put(group, index) >= index) {
+            moments.accept(Moment.LOG_CUT_BACK);
+        }
+        store.append(group, index, term, entry);
+    }
+
+    @Override
+    public void saveRecord(int key, byte[] record) {
+        if (key >= 0) {
+            moments.accept(Moment.RECORD_SAVED);
+        }
+        store.saveRecord(key, record);
+    }
+
+    @Override
+    public SnapshotWriter beginSnapshot(int group) {
+        moments.accept(Moment.SNAPSHOT_BEGUN);
+        return store.beginSnapshot(group);
+    }
+
+    @Override
+    public void adopt(int group, SnapshotWriter finished, long index, boolean keepLater) {
+        moments.accept(Moment.SNAPSHOT_ADOPTED);
+        store.adopt(group, finished, index, keepLater);
+    }
+
+    @Override
+    public void erase(int group) {
+        moments.accept(Moment.REPLICA_ERASED);
+        lastIndexByGroup.remove(group);
+        store.erase(group);
+    }
+
+    @Override
+    public Contents load() {
+        return store.load();
+    }
+
+    @Override
+    public long lineage() {
+        return store.lineage();
+    }
+
+    @Override
+    public long written() {
+        return store.written();
+    }
+
+    @Override
+    public long synced() {
+        return store.synced();
+    }
+
+    @Override
+    public void flush() {
+        store.flush();
+    }
+
+    @Override
+    public long unsyncedBytes() {
+        return store.unsyncedBytes();
+    }
+
+    @Override
+    public long logBytes() {
+        return store.logBytes();
+    }
+
+    @Override
+    public long snapshotBytes(int group) {
+        return store.snapshotBytes(group);
+    }
+
+    @Override
+    public int[] groupsPinningLog() {
+        return store.groupsPinningLog();
+    }
+
+    @Override
+    public void rollLog() {
+        store.rollLog();
+    }
+
+    @Override
+    public long freeBytes() {
+        return store.freeBytes();
+    }
+}

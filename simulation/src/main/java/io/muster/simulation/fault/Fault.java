@@ -1,0 +1,43 @@
+package io.muster.simulation.fault;
+
+import java.util.Locale;
+
+/** What the {@link Nemesis} can do. The weight says how often, among those that a run has drawn. */
+public enum Fault {
+    CRASH(6),
+    CRASH_SEVERAL(2),
+    GRACEFUL_STOP(2),
+    PAUSE(4),
+    POWER_LOSS(4),
+    POWER_LOSS_SEVERAL(2),
+    ISOLATION(4),
+    PARTITION(2),
+    ONE_WAY_PARTITION(2),
+    PARTIAL_PARTITION(3),
+    LANE_STALL(2),
+    FOUL_WEATHER(3),
+    CLIENT_CONNECTION_BREAK(3),
+    CLIENT_CONNECTION_STALL(3),
+    CLOCK_JUMP(2),
+    STALLED_DISK(3),
+    FAILED_WRITE(1),
+    FAILED_SYNC(2),
+    FULL_DISK(1),
+    FLIPPED_BITS(3),
+    OLD_DISK(4),
+    EMPTY_DISK(3),
+    JOIN(2),
+    DRAIN(2),
+    LONG_DEATH(1),
+    RETURN_OF_A_DRAINED_NODE(1);
+
+    final int weight;
+
+    Fault(int weight) {
+        this.weight = weight;
+    }
+
+    public String description() {
+        return "fault: " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+}

@@ -1,0 +1,233 @@
+package io.muster.simulation.fault;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+
+import io.muster.node.Lane;
+import io.muster.placement.ClusterMap;
+import io.muster.simulation.cluster.ClientSocket;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork;
+import io.muster.simulation.cluster.PeerNetwork.Packet;
+import io.muster.simulation.cluster.PeerNetwork.Weather;
+import io.muster.simulation.cluster.RunningNode;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.World;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Carries out faults, and undoes each after a while. */
+final class Injector {
+    private static final int MOST_MACHINES = 8;
+    private static final long ROOMY_DISK_BYTES = 1L << 40;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final DiskLosses diskLosses;
+    private final long longest;
+    private final Set<Runnable> undos = new LinkedHashSet<>();
+
+    Injector(Cluster cluster, Dice dice) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = dice;
+        this.diskLosses = new DiskLosses(cluster, dice.split());
+        this.longest = dice.oneOf(1, 2, 5) * SECOND;
+        cluster.members().forEach(diskLosses::backUp);
+    }
+
+    void inject(Fault fault, Machine victim) {
+        world.count(victim, fault.description());
+        if (dice.chance(0.5)) {
+            diskLosses.backUp(dice.pick(cluster.machines()));
+        }
+        MemoryDisk disk = victim.drive().disk();
+        switch (fault) {
+            case CRASH -> takeDown(victim, Machine::crash);
+            case CRASH_SEVERAL -> several(victim).forEach(machine -> takeDown(machine, Machine::crash));
+            case POWER_LOSS -> takeDown(victim, Machine::cutPower);
+            case POWER_LOSS_SEVERAL -> several(victim).forEach(machine -> takeDown(machine, Machine::cutPower));
+            case GRACEFUL_STOP -> stopGracefully(victim);
+            case LONG_DEATH -> {
+                victim.cutPower();
+                undoAfter(dice.nextLong(3 * SECOND, 15 * SECOND), victim::start);
+            }
+            case PAUSE -> undoLater(victim.pause());
+            case CLOCK_JUMP -> jumpClock(victim);
+            case ISOLATION -> isolate(victim);
+            case PARTITION -> cut(PeerNetwork.around(several(victim).toArray(Machine[]::new)));
+            case ONE_WAY_PARTITION -> cut(oneWay(victim));
+            case PARTIAL_PARTITION -> cut(PeerNetwork.between(victim, dice.pick(cluster.members())));
+            case LANE_STALL -> {
+                Lane lane = dice.pick(List.of(Lane.values()));
+                cut(oneWay(victim).and(packet -> packet.lane() == lane));
+            }
+            case FOUL_WEATHER -> {
+                cluster.network().setWeather(new Weather(rate(), rate() / 5, rate(), rate()));
+                undoLater(() -> cluster.network().setWeather(Weather.FAIR));
+            }
+            case CLIENT_CONNECTION_BREAK -> someSockets().forEach(this::sever);
+            case CLIENT_CONNECTION_STALL -> someSockets().forEach(this::stall);
+            case STALLED_DISK -> victim.drive().stall(duration());
+            case FAILED_WRITE -> disk.failNextWrite();
+            case FAILED_SYNC -> disk.failNextSync();
+            case FULL_DISK -> {
+                disk.setCapacity(disk.usedBytes() + dice.spread(1, 256 << 20));
+                undoLater(() -> disk.setCapacity(ROOMY_DISK_BYTES));
+            }
+            case FLIPPED_BITS -> loseDisk(victim, this::flipBits);
+            case OLD_DISK -> loseDisk(victim, diskLosses::rollBack);
+            case EMPTY_DISK ->
+                loseDisk(victim, machine -> machine.drive().disk().wipe());
+            case JOIN -> {
+                if (cluster.machines().size() < MOST_MACHINES) {
+                    cluster.operator().join();
+                }
+            }
+            case DRAIN -> {
+                if (cluster.members().size() > ClusterMap.REPLICAS) {
+                    cluster.operator().drain(victim);
+                }
+            }
+            case RETURN_OF_A_DRAINED_NODE -> bringBackDrainedNodes();
+        }
+    }
+
+    void undoAll() {
+        List.copyOf(undos).forEach(this::undo);
+    }
+
+    private void takeDown(Machine machine, Consumer<Machine> how) {
+        how.accept(machine);
+        undoLater(machine::start);
+    }
+
+    /** A service manager kills a node that takes too long to stop. */
+    private void stopGracefully(Machine machine) {
+        RunningNode stopping = machine.running();
+        machine.stopGracefully();
+        undoLater(() -> {
+            if (stopping != null && stopping.process().isAlive()) {
+                machine.crash();
+            }
+            machine.start();
+        });
+    }
+
+    private void loseDisk(Machine wanted, Consumer<Machine> loss) {
+        Machine machine = diskLosses.claim(wanted);
+        if (machine != null) {
+            world.count(machine, "disk lost, rolled back or damaged");
+            takeDown(machine, dice.chance(0.5) ? Machine::crash : Machine::cutPower);
+            loss.accept(machine);
+        }
+    }
+
+    private void flipBits(Machine machine) {
+        for (int flips = dice.between(1, 3); flips > 0; flips--) {
+            machine.drive().disk().flipRandomBit();
+        }
+    }
+
+    private void bringBackDrainedNodes() {
+        for (Machine machine : cluster.machines()) {
+            if (machine.id() >= 0 && !machine.isMember()) {
+                world.count(machine, "drained node came back on an old disk");
+                diskLosses.rollBack(machine);
+                machine.comeOutOfRetirement();
+            }
+        }
+    }
+
+    private void jumpClock(Machine machine) {
+        RunningNode node = machine.running();
+        if (node != null) {
+            node.process().jumpClock(dice.spread(10 * MILLISECOND, 600 * MINUTE));
+        }
+    }
+
+    /** Its clients mostly still reach it, which is when a stale answer could be given. */
+    private void isolate(Machine machine) {
+        cut(PeerNetwork.around(machine));
+        if (dice.chance(0.3)) {
+            machine.hideFromClients(duration());
+        }
+    }
+
+    private Predicate<Packet> oneWay(Machine machine) {
+        return switch (dice.nextInt(3)) {
+            case 0 -> packet -> packet.from().equals(machine);
+            case 1 -> packet -> packet.to().equals(machine);
+            default -> PeerNetwork.oneWay(machine, dice.pick(cluster.members()));
+        };
+    }
+
+    private void cut(Predicate<Packet> stops) {
+        PeerNetwork.Cut cut = dice.chance(0.5)
+                ? cluster.network().hold(stops)
+                : cluster.network().drop(stops);
+        undoLater(cut::heal);
+    }
+
+    /** Stalling the replies first makes it likely that a call has happened and its caller has not heard. */
+    private void sever(ClientSocket socket) {
+        long unheard = dice.nextLong(150 * MILLISECOND);
+        socket.stallReplies(unheard + 1);
+        world.after(unheard, socket::sever);
+    }
+
+    private void stall(ClientSocket socket) {
+        if (dice.chance(0.5)) {
+            socket.stallCalls(2 * duration());
+        } else {
+            socket.stallReplies(duration());
+        }
+    }
+
+    private List<ClientSocket> someSockets() {
+        return cluster.liveClients().stream()
+                .map(SimulatedClient::socket)
+                .filter(Objects::nonNull)
+                .filter(_ -> dice.chance(0.4))
+                .toList();
+    }
+
+    private List<Machine> several(Machine first) {
+        double share = dice.chance(0.4) ? 1 : 0.4;
+        return cluster.members().stream()
+                .filter(machine -> machine.equals(first) || dice.chance(share))
+                .toList();
+    }
+
+    private double rate() {
+        return dice.chance(0.4) ? 0 : dice.nextDouble(0.25);
+    }
+
+    private long duration() {
+        return dice.chance(0.5) ? dice.spread(MILLISECOND, longest) : dice.nextLong(longest);
+    }
+
+    private void undoLater(Runnable undo) {
+        undoAfter(duration(), undo);
+    }
+
+    private void undoAfter(long delay, Runnable undo) {
+        undos.add(undo);
+        world.after(delay, () -> undo(undo));
+    }
+
+    private void undo(Runnable undo) {
+        if (undos.remove(undo)) {
+            undo.run();
+        }
+    }
+}

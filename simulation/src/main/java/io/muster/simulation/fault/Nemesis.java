@@ -1,0 +1,86 @@
+package io.muster.simulation.fault;
+
+import static io.muster.simulation.kernel.Time.MICROSECOND;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.World;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Decides which faults strike, when and where. As in swarm testing, each run uses only some kinds of fault, because
+ * a run with all of them spends its time unable to make the progress that reaches rare states.
+ */
+public final class Nemesis {
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final Injector injector;
+    private final List<Fault> lots = new ArrayList<>();
+    private final Map<Moment, Fault> ambushes = new EnumMap<>(Moment.class);
+    private final long meanGap;
+    private final double ambushShare;
+    private boolean stopped;
+
+    /** It starts at once. */
+    public Nemesis(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.newDice();
+        this.injector = new Injector(cluster, dice.split());
+        this.meanGap = dice.spread(100 * MILLISECOND, SECOND);
+        this.ambushShare = dice.oneOf(0, 3, 6) / 10.0;
+        double share = dice.nextDouble(0.1, 0.7);
+        while (lots.isEmpty()) {
+            for (Fault fault : Fault.values()) {
+                if (dice.chance(share)) {
+                    lots.addAll(Collections.nCopies(fault.weight, fault));
+                }
+            }
+        }
+        world.note("nemesis", lots.stream().distinct().toList());
+        cluster.onMoment(this::spring);
+        scheduleNext();
+    }
+
+    /** Undoes every fault that is still in force, and starts every node that is down. */
+    public void stop() {
+        stopped = true;
+        injector.undoAll();
+    }
+
+    private void scheduleNext() {
+        world.after(dice.nextLong(2 * meanGap), () -> {
+            if (stopped) {
+                return;
+            }
+            if (dice.chance(ambushShare)) {
+                ambushes.put(dice.pick(List.of(Moment.values())), dice.pick(lots));
+            } else {
+                injector.inject(dice.pick(lots), dice.pick(cluster.members()));
+            }
+            scheduleNext();
+        });
+    }
+
+    /** Strikes just after the moment, mostly at the node that reached it. */
+    private void spring(Machine machine, Moment moment) {
+        Fault fault = ambushes.remove(moment);
+        if (fault != null) {
+            world.after(dice.spread(MICROSECOND, 30 * MILLISECOND), () -> {
+                if (!stopped) {
+                    world.count("nemesis", "ambush at: " + moment.description());
+                    injector.inject(fault, dice.chance(0.7) ? machine : dice.pick(cluster.members()));
+                }
+            });
+        }
+    }
+}

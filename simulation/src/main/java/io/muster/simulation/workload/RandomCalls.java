@@ -1,0 +1,121 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Clients with generated ids that make random calls to a few shared objects. The history does all the checking. */
+public final class RandomCalls implements Workload {
+    /** Each change of unknown outcome can double the checker's work, so after this many nobody gives up or dies. */
+    private static final int MOST_ABANDONED = 10;
+
+    private static final int MOST_ENDLESS_WAITS = 4;
+
+    private final Cluster cluster;
+    private final Dice dice;
+    private final @Nullable Namespace namespace;
+    private final RandomRequests requests;
+    private final long meanPause;
+    private final double impatience;
+    private final double mortality;
+    private final List<SimulatedClient> callers = new ArrayList<>();
+    private int mayAbandon = MOST_ABANDONED;
+    private int endlessWaits;
+    private boolean finishing;
+    private boolean finished;
+
+    public RandomCalls(Cluster cluster, @Nullable Namespace namespace) {
+        this.cluster = cluster;
+        this.dice = cluster.world().newDice();
+        this.namespace = namespace;
+        this.requests = new RandomRequests(dice.split());
+        this.meanPause = dice.spread(30 * MILLISECOND, 300 * MILLISECOND);
+        this.impatience = dice.chance(0.5) ? 0 : 0.2;
+        this.mortality = dice.chance(0.5) ? 0 : 0.005;
+        for (int i = dice.between(2, 5); i > 0; i--) {
+            addCaller();
+        }
+    }
+
+    private void addCaller() {
+        SimulatedClient caller = cluster.connect("caller", namespace);
+        callers.add(caller);
+        for (int threads = dice.oneOf(1, 1, 2); threads > 0; threads--) {
+            pauseThenCall(caller);
+        }
+    }
+
+    /** Calls come in bursts, and now and then a caller idles for long enough to be forgotten. */
+    private void pauseThenCall(SimulatedClient caller) {
+        long pause =
+                dice.chance(0.4) ? 0 : dice.chance(0.01) ? dice.nextLong(6 * SECOND) : dice.nextLong(3 * meanPause);
+        caller.process().after(pause, () -> {
+            if (!finishing) {
+                call(caller, requests.next());
+            }
+        });
+    }
+
+    private void call(SimulatedClient caller, Request request) {
+        if (request.isWait() && !request.hasWaitLimit()) {
+            if (endlessWaits < MOST_ENDLESS_WAITS) {
+                endlessWaits++;
+                caller.call(request).then(_ -> endlessWaits--);
+            }
+            pauseThenCall(caller);
+            return;
+        }
+        boolean impatient = mayAbandon > 0 && dice.chance(impatience);
+        Muster view =
+                impatient ? caller.muster().withDeadline(Duration.ofMillis(dice.spread(2, 2000))) : caller.muster();
+        caller.call(request, view, null).then(result -> {
+            if (result.equals(Result.NO_ANSWER) && !request.isRead()) {
+                mayAbandon--;
+            }
+            pauseThenCall(caller);
+        });
+        if (mayAbandon > 0 && dice.chance(mortality)) {
+            mayAbandon -= 3;
+            caller.process().after(dice.nextLong(5 * MILLISECOND), () -> {
+                cluster.world().count(caller, "caller killed");
+                caller.kill();
+                addCaller();
+            });
+        }
+    }
+
+    @Override
+    public void finish() {
+        finishing = true;
+        sweep(cluster.connect("sweeper", namespace), 0);
+    }
+
+    /** Reads each object, to find what was lost, then deletes it, which must wake whoever still waits on it. */
+    private void sweep(SimulatedClient sweeper, int next) {
+        if (next < requests.targets().size()) {
+            RandomRequests.Target target = requests.targets().get(next);
+            sweeper.call(target.look())
+                    .then(_ -> sweeper.call(target.call("delete")).then(_ -> sweep(sweeper, next + 1)));
+        } else if (callers.stream().anyMatch(SimulatedClient::awaitsAnswers)) {
+            sweeper.process().after(SECOND, () -> sweep(sweeper, 0));
+        } else {
+            finished = true;
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+}

@@ -1,0 +1,136 @@
+package io.muster.simulation.workload;
+
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Draws calls to a few objects. Values are mostly unique, so that a lost or doubled call shows in later answers. */
+final class RandomRequests {
+    private static final List<String> TYPES =
+            List.of("counter", "counter", "map", "latch", "barrier", "value", "queue");
+    private static final List<String> KEYS = List.of("a", "b");
+    private static final List<String> PARTIES = List.of("ada", "bob", "cyd");
+
+    private final Dice dice;
+    private final List<Target> targets = new ArrayList<>();
+    private final double readShare;
+    private final double deleteShare;
+    private final int vectorLength;
+    private long unique;
+
+    record Target(String type, String name, int parties) {
+        Request call(String method, Object... arguments) {
+            return Request.of(type, name, method, arguments);
+        }
+
+        /** The read that shows most of the state. */
+        Request look() {
+            return call(
+                    switch (type) {
+                        case "map" -> "all";
+                        case "latch" -> "count";
+                        case "barrier" -> "status";
+                        case "queue" -> "size";
+                        default -> "get";
+                    });
+        }
+    }
+
+    RandomRequests(Dice dice) {
+        this.dice = dice;
+        this.readShare = dice.nextDouble(0.1, 0.6);
+        this.deleteShare = dice.chance(0.5) ? 0 : 0.03;
+        this.vectorLength = dice.oneOf(2, 2, 30, 400);
+        for (int i = dice.between(2, 9); i > 0; i--) {
+            String type = dice.pick(TYPES);
+            targets.add(new Target(type, type + "-" + i + "-" + dice.nextInt(1000), dice.between(2, 3)));
+        }
+    }
+
+    List<Target> targets() {
+        return targets;
+    }
+
+    Request next() {
+        Target target = dice.pick(targets);
+        if (dice.chance(readShare)) {
+            return target.look();
+        }
+        // A latch that has opened has nothing more to show.
+        if (dice.chance(target.type.equals("latch") ? 0.1 : deleteShare)) {
+            return target.call("delete");
+        }
+        return switch (target.type) {
+            case "counter" -> changeCounter(target);
+            case "map" -> changeMap(target);
+            case "latch" -> changeLatch(target);
+            case "barrier" -> waiting(target.call("await", target.parties));
+            case "value" -> changeValue(target);
+            default -> changeQueue(target);
+        };
+    }
+
+    private Request changeCounter(Target counter) {
+        return switch (dice.nextInt(12)) {
+            case 0 -> counter.call("set", ++unique * 1000);
+            case 1 -> counter.call("compare-and-set", unique * 1000, ++unique * 1000);
+            case 2 -> counter.call("claim", dice.between(1, 5), unique * 1000 + 20);
+            case 3, 4, 5 -> counter.call("get-and-add", 1);
+            default -> counter.call("add", dice.between(1, 99));
+        };
+    }
+
+    private Request changeMap(Target map) {
+        String key = dice.pick(KEYS);
+        return switch (dice.nextInt(12)) {
+            case 0 -> map.call("put", key, ++unique);
+            case 1 -> map.call("set", key, ++unique);
+            case 2 -> map.call("put-if-absent", key, ++unique);
+            case 3 -> map.call("compare-and-set", key, unique, ++unique);
+            case 4 -> map.call("remove", key);
+            case 5 -> map.call("merge-and-get", key, ++unique, dice.pick(List.of("sum", "min", "max")));
+            case 6 -> map.call("merge-all", Map.of("left", histogram(), "right", histogram()));
+            default -> map.call("merge", "left", histogram());
+        };
+    }
+
+    private Vector histogram() {
+        return Vector.of(LongStream.generate(() -> dice.nextInt(1000))
+                .limit(vectorLength)
+                .toArray());
+    }
+
+    private Request changeLatch(Target latch) {
+        return switch (dice.nextInt(4)) {
+            case 0 -> latch.call("init", latch.parties);
+            case 1 -> latch.call("count-down");
+            case 2 -> latch.call("count-down", dice.pick(PARTIES));
+            default -> waiting(latch.call("await"));
+        };
+    }
+
+    private Request changeValue(Target value) {
+        return switch (dice.nextInt(4)) {
+            case 0 -> value.call("set", ++unique);
+            case 1 -> value.call("compare-and-set", unique, ++unique);
+            case 2 -> value.call("delete");
+            default -> waiting(value.call("await"));
+        };
+    }
+
+    private Request changeQueue(Target queue) {
+        return switch (dice.nextInt(4)) {
+            case 0, 1 -> queue.call("put", ++unique);
+            case 2 -> queue.call("poll");
+            default -> waiting(queue.call("take"));
+        };
+    }
+
+    private Request waiting(Request request) {
+        return dice.chance(0.2) ? request : request.withWaitLimit(dice.spread(1, 1000) - 1);
+    }
+}

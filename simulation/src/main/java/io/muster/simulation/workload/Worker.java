@@ -1,0 +1,119 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.client.Muster;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** One run of one named worker's program, from its last checkpoint. */
+final class Worker {
+    private final TrainingRun job;
+    private final SimulatedClient client;
+    private final int number;
+    private final TrainingRun.Plan plan;
+    private final Dice dice;
+    private final Muster muster;
+    private int round;
+
+    Worker(TrainingRun job, SimulatedClient client, int number, TrainingRun.Plan plan, Dice dice) {
+        this.job = job;
+        this.client = client;
+        this.number = number;
+        this.plan = plan;
+        this.dice = dice;
+        this.muster = client.muster().withDeadline(Duration.ofMillis(dice.oneOf(300, 3_000, 30_000)));
+        insist(
+                () -> client.follow(muster.resumeAsync()
+                        .thenApply(saved -> saved.map(state -> (int) state[0]).orElse(0))),
+                saved -> {
+                    round = (int) saved.number();
+                    claim();
+                });
+    }
+
+    SimulatedClient client() {
+        return client;
+    }
+
+    int number() {
+        return number;
+    }
+
+    private void claim() {
+        if (round == plan.rounds()) {
+            client.kill();
+            job.completed(this);
+            return;
+        }
+        call(Request.of("counter", "trees", "get-and-add", 1), tree -> {
+            long thinking = job.isHurrying() ? 0 : dice.nextLong(plan.thinkingTime());
+            client.process().after(thinking, () -> merge(tree.number()));
+        });
+    }
+
+    private void merge(long tree) {
+        call(Request.of("map", "stats", "merge", "round-" + round, plan.histogram(tree)), _ -> await());
+    }
+
+    private void await() {
+        Request arrival = plan.namedParties()
+                ? Request.of("barrier", "step", "await", plan.workers(), number, round)
+                : Request.of("barrier", "step", "await", plan.workers());
+        call(arrival, released -> {
+            expect("round", released, Result.ok(round));
+            read();
+        });
+    }
+
+    private void read() {
+        call(Request.of("map", "stats", "get", "round-" + round), total -> {
+            expect("total", total, Result.ok(plan.total(round)));
+            round++;
+            if (plan.checkpointEvery() > 0 && round % plan.checkpointEvery() == 0) {
+                insist(() -> client.follow(muster.checkpointAsync(new byte[] {(byte) round})), _ -> claim());
+            } else {
+                claim();
+            }
+        });
+    }
+
+    private void expect(String what, Result got, Result right) {
+        if (!got.equals(right)) {
+            throw new Violation(client + " got " + got + " as round " + round + "'s " + what + ", not " + right);
+        }
+    }
+
+    private void call(Request request, Consumer<Result> next) {
+        String step = round + "/" + request.method();
+        Muster view = plan.stepKeys() ? muster.step(step) : muster;
+        insist(() -> client.call(request, view, number + "/" + step), next);
+    }
+
+    /** Without an outcome a worker either makes the same call again, or exits and is run again. */
+    private void insist(Supplier<Answer> call, Consumer<Result> next) {
+        job.beforeCall(this);
+        call.get().then(result -> {
+            Status status = result.status();
+            if (status == Status.OK) {
+                next.accept(result);
+            } else if (status == Status.SUPERSEDED || status == Status.NO_NAMESPACE) {
+                client.kill();
+            } else if (status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.EXPIRED) {
+                throw new Violation(client + " was refused for good in round " + round + ": " + status);
+            } else if (dice.chance(0.2)) {
+                job.runAgain(this);
+            } else {
+                client.process().after(100 * MILLISECOND, () -> insist(call, next));
+            }
+        });
+    }
+}
