@@ -21,12 +21,14 @@ public final class Meter {
     private final Histogram[] spares = new Histogram[STRIPES];
     private final LongAdder bytes = new LongAdder();
     private final Histogram kept = new Histogram(DIGITS);
+    private long openedNanos;
     private long callsPerSecond;
     private long bytesPerSecond;
 
     /** The prefix starts the names of this meter's figures. */
     public Meter(String prefix) {
         this.prefix = prefix;
+        collect(); // Allocates the spare histograms now, rather than under load.
     }
 
     public void record(long startNanos, int payloadBytes) {
@@ -50,13 +52,15 @@ public final class Meter {
 
     /** Forgets the warm-up. */
     public void openWindow() {
+        openedNanos = System.nanoTime();
+        bytes.reset();
         collect();
         kept.reset();
-        bytes.reset();
     }
 
     /** Fixes the rates. Calls that end later still count for latency, so that a stall at the end is not hidden. */
-    public void closeWindow(double seconds) {
+    public void closeWindow() {
+        double seconds = (System.nanoTime() - openedNanos) / 1e9;
         bytesPerSecond = Math.round(bytes.sum() / seconds);
         collect();
         callsPerSecond = Math.round(kept.getTotalCount() / seconds);

@@ -57,11 +57,10 @@ public final class Window {
         try {
             pass("warm-up", warmupSeconds);
             meters.forEach(Meter::openWindow);
-            long opened = System.nanoTime();
             warm = true;
             log.println("measuring");
             pass("second", seconds);
-            meters.forEach(meter -> meter.closeWindow((System.nanoTime() - opened) / 1e9));
+            meters.forEach(Meter::closeWindow);
         } finally {
             endNanos = System.nanoTime();
             over = true;
