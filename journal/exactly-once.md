@@ -1,0 +1,54 @@
+# Exactly once: the record of calls
+
+## The problem
+
+One thread on each node applies every call of every replica that the node holds, so the check for a duplicate is paid
+three times a call. It has to work for 6,000 clients with one call each in flight, for a few clients with thousands in
+flight, and for named clients that keep everything. Whatever it forgets, it must forget identically on a replica that
+was restored from an image.
+
+## What was chosen
+
+Only the chosen design was built. The others were rejected by argument, and have no numbers.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where a client's records live | Sorted pages of up to 128 records, four longs each | One sorted array: calls that overtake make it quadratic. A hash table: a rising floor cannot find what to free. A ring indexed by number: a group sees only some numbers. |
+| Results | Longs and results of up to 8 bytes sit in the record | An array each: a pointer store into an old object on every call. |
+| Long results | Shared through 64 recent results, looked up by the call's fingerprint and compared by content | A map by array identity: it grows with pauses, and misses equal results that were built twice. |
+| Steps | Each is a client of its own with one record | A second table inside the client, with its own growth, split and image code. The price is about 270 bytes a step. |
+| Forgetting | A heap by review time, which is replicated. A review forgets the client or sets a later one. | A least-recently-used list: several pointer stores a call, and its order would have to be saved. |
+| Return addresses | Up to 8 for a wait. One that is pushed out is told to ask again. | One address: a late copy would take the answer from a live one. |
+
+Review times are rounded up to a second. Forgetting 10,000 clients that came over 10 s takes 10 to 12 log entries, and
+then a group asks for no more.
+
+A retry that finds its record changes nothing replicated, not even the client's idle time. So it makes no difference
+whether a retry is answered by the primary alone or goes through the log. For the same reason a retry cannot change
+the limit of a wait that is already parked.
+
+## Measurements
+
+A throwaway harness parsed and applied batches of 1,000 calls on one thread, with 16 groups, JDK 25 and G1. The machine
+was an AMD EPYC virtual machine whose one 32 MiB L3 cache was shared with compilers, and the same build varied by a
+factor of two. The figures are ranges over runs.
+
+| Call | Time | Allocation |
+|---|---|---|
+| Add to a hot counter, 8 clients | 110-131 ns | none |
+| The same, 6,000 clients | 156-213 ns; 224-349 ns in a process that also held 3 or 30 million objects | none |
+| The same, 8 clients that each keep 2,000 records | 214-314 ns | 33 bytes |
+| Add, uniform over 2.4 million counters | 1.4-1.7 µs | none |
+| Read, uniform over 2.4 million counters | 0.7-0.9 µs | none |
+| Add and read, uniform over 28.8 million counters | 2.2-2.3 µs and 1.4-1.7 µs | none |
+| Named arrival at a barrier of 6,000, with its share of the release | 1.1-1.4 µs | about 240 bytes |
+| That barrier's release | 2.5-4.4 ms | |
+
+The aim of 150 ns with 6,000 clients was missed. A profile of the first version (7fdf92e) put 23% of the time in
+comparing four short names and 11% in hashing. Comparing by words and hashing the object's name once gave, alternating
+old and new, 220, 393 and 262 ns against 213, 156 and 194 ns. The old build also ran at 151 ns in a quiet moment, so the
+gain is not established.
+
+A wrong guess: that few instructions would be enough. Uniform calls cost ten times what hot ones do, which points to
+cache misses: table, wrapper, name and object, and as many again for the client, as each group has its own 6,000.
+Touching a whole batch's objects in a tight loop before applying it would overlap those misses. It has not been tried.

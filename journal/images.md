@@ -1,0 +1,56 @@
+# Images: snapshots without stopping
+
+## The problem
+
+A node holds 3 million objects, and later 30 million, on the thread that also answers calls within 10 ms. It has to
+write snapshots, compare digests, grow tables, split groups and drop namespaces, and a walk over all objects takes
+half a second at best.
+
+## What was chosen
+
+Only the chosen design was built. The others were rejected by argument, and have no numbers.
+
+**Tables are cut by key range.** A key is the slot followed by 42 more bits of the name's hash. A sorted list of
+segments covers the keys, and each segment is a hash table of at most 4,096 places, which splits between its lowest and
+highest key. Growth rebuilds one segment, a group's split divides one and hands over the rest, and a key is a cursor that
+stays good while the table changes. Fixed sub-tables by slot bits fail when a million names share a `{tag}`, and with
+them one slot. Extendible hashing would need a huge directory for that case.
+
+**An item is saved just before it changes.** Each object and client holds the number of the last image that has it. A
+freeze raises the number, and a change to an item with an older one first queues its saved state. A walk saves the rest.
+A dropped namespace is not changed at all: the image keeps its tables until it has walked them. A persistent tree would
+have made the freeze as cheap, but would allocate on every call.
+
+**The digest is a sum** of the items' own hashes, so neither table order nor the time of saving matters. Long results
+are written once in an image and referred to afterwards, but digested by content, since replicas may share differently.
+
+A randomized test replaces one replica again and again with images taken under load, through splits and drops, and
+compares its answers and digest with a replica that only applies the log. Each of four faults put in on purpose (two
+missing saves, a horizon one too low, a child that restarts its image numbers) failed the module's tests.
+
+## Measurements
+
+The harness and machine are those of [exactly-once.md](exactly-once.md): 16 groups, each with 6,000 clients. Both
+columns include 600,000 maps of 4 keys and 16 longs. The larger was run once, on cores shared with other work.
+
+| | 3 million objects | 29.4 million |
+|---|---|---|
+| Live heap | 725 MB; 696 MB with compact object headers | 3,668 MB |
+| The states' own estimate | 762 MB | 3,676 MB |
+| Images, in all | 150 MB | 974 MB |
+| Writing them | 0.4-1.8 s | 10 s |
+| A chunk of 64 KiB: median; p99 | 0.14-0.64 ms; 1.0-1.6 ms | 0.6 ms; 0.9 ms |
+| Restoring them | 1.0-1.2 s | 8.7 s |
+| Slowest freeze | 0.6 ms; 12-13 ms for a process's first | 9 ms, with the first |
+| Split | 1.4-4.8 ms; 14-18 ms for a process's first | 2.6-6.9 ms; 23 ms for the first |
+
+Images of a state that was itself just restored were written three times as fast. Its objects lie in memory in the
+order of the walk, and the code was warm by then.
+
+## What still pauses
+
+- A split visits every client and record, because floors are copied and records go by slot: 7-12 ms for 6,000 named
+  clients with 20 records each, in cold code.
+- Saving a client copies its record pages, and saving an object copies its list of waiters.
+- While the counters were being created, the slowest batch of 1,000 calls took 37-56 ms, and 520 ms at the larger size.
+  The collector, copying survivors with default settings, is the suspect. That was not confirmed.
