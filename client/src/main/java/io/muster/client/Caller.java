@@ -45,10 +45,7 @@ record Caller(Engine engine, CallOptions options) {
     }
 
     <T> T block(Supplier<CompletableFuture<T>> call) {
-        if (!engine.mayBlock()) {
-            throw new IllegalStateException("a blocking call on Muster's I/O thread would wait for itself: "
-                    + "use the method's Async twin, or move the callback to another executor");
-        }
+        engine.checkMayBlock();
         Request<T> request = (Request<T>) call.get();
         awaitOrGiveUp(request, request);
         try {

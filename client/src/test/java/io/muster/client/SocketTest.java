@@ -90,7 +90,12 @@ class SocketTest {
         var nested = muster.counter("held")
                 .addAndGetAsync(1)
                 .thenApply(n -> muster.counter("c").addAndGet(2));
+        var joined = muster.counter("held")
+                .addAndGetAsync(1)
+                .thenApply(n -> muster.counter("c").addAndGetAsync(2).join());
         node.held.take().run();
+        node.held.take().run();
+        assertThatThrownBy(joined::join).hasMessageContaining("I/O thread");
         assertThatThrownBy(nested::join)
                 .hasCauseInstanceOf(IllegalStateException.class)
                 .hasMessageContaining("I/O thread");

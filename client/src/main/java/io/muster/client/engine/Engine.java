@@ -90,8 +90,11 @@ public final class Engine {
         });
     }
 
-    public boolean mayBlock() {
-        return environment.mayBlock();
+    public void checkMayBlock() {
+        if (!environment.mayBlock()) {
+            throw new IllegalStateException("a blocking call on Muster's I/O thread would wait for itself: "
+                    + "use the method's Async twin, or move the callback to another executor");
+        }
     }
 
     public synchronized Optional<String> clusterId() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,24 @@ public final class Request<T> extends CompletableFuture<T> {
     public Request<T> onlyIn(String clusterId) {
         this.clusterId = clusterId;
         return this;
+    }
+
+    @Override
+    public T join() {
+        checkMayWait();
+        return super.join();
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        checkMayWait();
+        return super.get();
+    }
+
+    private void checkMayWait() {
+        if (!isDone()) {
+            engine.checkMayBlock();
+        }
     }
 
     @Override

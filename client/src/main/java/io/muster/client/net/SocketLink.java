@@ -11,6 +11,7 @@ import java.nio.channels.CancelledKeyException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.security.cert.CertificateException;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,13 +24,12 @@ import org.jspecify.annotations.Nullable;
  * while holding its own lock, so the listener is never called while this object's lock is held.
  */
 final class SocketLink implements Link {
-    private static final int HIGH_WATER_BYTES = 1 << 20;
-
     /** The JDK copies a heap buffer through a direct one that it then keeps for the thread, so this stays small. */
     private static final int MAX_DIRECT_WRITE_BYTES = 64 << 10;
 
     private final Loop loop;
     private final Listener listener;
+    private final Inbox inbox = new Inbox();
     private final Outbox frames = new Outbox();
 
     /** What goes to the socket: the frames themselves, or their TLS records. */
@@ -40,9 +40,7 @@ final class SocketLink implements Link {
     private @Nullable TlsSession tls;
     private boolean connected;
     private boolean closed;
-    private boolean flushPending;
     private boolean socketFull;
-    private boolean owesDrained;
 
     /** Name look-ups block, so they have threads of their own, which exist only while there are some. */
     private static final class Resolver {
@@ -86,22 +84,19 @@ final class SocketLink implements Link {
     }
 
     @Override
-    public synchronized boolean send(byte[] frame, boolean alone) {
-        if (closed) {
+    public boolean send(byte[] frame, boolean alone) {
+        boolean onLoop = Thread.currentThread() instanceof Loop;
+        if (alone && !onLoop && writeDirectly(frame)) {
             return true;
         }
-        frames.add(frame);
-        if (connected && !flushPending && !socketFull) {
-            if (Thread.currentThread() instanceof Loop current) {
-                flushPending = true;
-                current.flushSoon(this);
-            } else if (!alone || !writeDirectly(frame)) {
-                flushPending = true;
+        if (inbox.add(frame)) {
+            if (onLoop) {
+                ((Loop) Thread.currentThread()).flushSoon(this);
+            } else {
                 loop.execute(this::flush);
             }
         }
-        owesDrained |= backlog() > HIGH_WATER_BYTES;
-        return !owesDrained;
+        return inbox.hasRoom();
     }
 
     @Override
@@ -203,14 +198,22 @@ final class SocketLink implements Link {
         }
     }
 
-    /** Saves waking the loop. Returns whether everything went; a failure is left for the loop to meet again. */
-    private boolean writeDirectly(byte[] frame) {
-        if (socket == null || tls != null || frames.bytes() != frame.length || frame.length > MAX_DIRECT_WRITE_BYTES) {
+    /** Saves waking the loop, and says whether it took the frame. A failure is left for the loop to meet again. */
+    private synchronized boolean writeDirectly(byte[] frame) {
+        if (socket == null
+                || !connected
+                || tls != null
+                || !inbox.isWritten()
+                || frame.length > MAX_DIRECT_WRITE_BYTES) {
             return false;
         }
         try {
-            frames.remove(socket.write(ByteBuffer.wrap(frame)));
-            return frames.isEmpty();
+            int written = socket.write(ByteBuffer.wrap(frame));
+            if (written < frame.length) {
+                inbox.add(Arrays.copyOfRange(frame, written, frame.length));
+                loop.execute(this::flush);
+            }
+            return true;
         } catch (IOException e) {
             return false;
         }
@@ -218,8 +221,8 @@ final class SocketLink implements Link {
 
     /** Writes until the socket is full, and says whether the listener is now due {@link Listener#drained()}. */
     private synchronized boolean write(Loop current) throws IOException {
-        flushPending = false;
-        if (socket == null || key == null) {
+        inbox.moveTo(frames);
+        if (socket == null || key == null || !connected) {
             return false;
         }
         if (tls != null) {
@@ -236,13 +239,7 @@ final class SocketLink implements Link {
             key.interestOps(full ? SelectionKey.OP_READ | SelectionKey.OP_WRITE : SelectionKey.OP_READ);
             loop.selector.wakeup();
         }
-        boolean drained = owesDrained && backlog() == 0;
-        owesDrained &= !drained;
-        return drained;
-    }
-
-    private long backlog() {
-        return frames.bytes() + (tls == null ? 0 : wire.bytes());
+        return inbox.leftToWrite(frames.bytes() + (tls == null ? 0 : wire.bytes()));
     }
 
     private void fail(Throwable cause) {
