@@ -235,7 +235,7 @@ public final class Node {
     private void tick(long now) {
         nextTickAt = (now / TICK_MILLIS + 1) * TICK_MILLIS;
         groups.tick();
-        if (stopping && groups.leadsAnyReplicatedGroup()) {
+        if (stopping && groups.hasGroupToHandOver()) {
             lastLedAt = now;
         }
         if (!serving && !stopping && now - startedAt >= START_ALONE_MILLIS) {

@@ -87,6 +87,11 @@ public final class Leader {
                 .toList();
     }
 
+    /** Whether some other voter is alive and fit to lead. */
+    public boolean hasHeir() {
+        return voterFeeds.stream().anyMatch(feed -> feed.trusted && feed.fit && isAlive(feed));
+    }
+
     /** Starts to make the node the leader, if it is a voter that could take over at once. */
     public void handOver(int node) {
         Feed feed = feedOf(node);

@@ -6,6 +6,7 @@ import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
+import io.muster.replication.Leader;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
@@ -76,10 +77,8 @@ public final class Groups {
     }
 
     /** Whether a group that could have another primary still has this one. */
-    public boolean leadsAnyReplicatedGroup() {
-        return all().stream()
-                .anyMatch(group -> group.replica.leader() != null
-                        && group.replica.log().membership().voters().size() > 1);
+    public boolean hasGroupToHandOver() {
+        return all().stream().anyMatch(group -> group.replica.leader() instanceof Leader leader && leader.hasHeir());
     }
 
     public void onCalls(int from, int id, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
