@@ -55,14 +55,19 @@ public final class ClusterMap {
     /** A new cluster's first map. Founders who name the same members, in any order, get the same map. */
     public static ClusterMap genesis(String clusterId, List<Member> founders) {
         List<Member> members = admitted(founders);
-        Teams teams = new Teams(members, List.of());
-        while (!teams.advance()) {
+        int count = members.size() * FOUNDING_GROUPS_PER_NODE;
+        List<List<Integer>> owners = IntStream.range(0, count)
+                .mapToObj(group -> List.of(members.get(group % members.size()).id()))
+                .toList();
+        Draft draft = new Draft(genesis(clusterId, members, owners, owners.getFirst()));
+        while (!draft.advance()) {
             // Nothing else runs yet, so there is no need to pause between steps.
         }
-        List<List<Integer>> voters = IntStream.range(0, members.size() * FOUNDING_GROUPS_PER_NODE)
-                .mapToObj(group -> teams.of(group % members.size()))
-                .toList();
-        return genesis(clusterId, members, voters, teams.of(0));
+        return genesis(
+                clusterId,
+                members,
+                IntStream.range(0, count).mapToObj(draft::nodesOf).toList(),
+                draft.nodesOf(count));
     }
 
     /** A first map with equal ranges on the given voters. The planner leaves it alone until the members change. */

@@ -17,29 +17,6 @@ final class Planner {
     /** Orders, and the version of the map that they were made from. */
     record Decision(long basis, List<Order> orders) {}
 
-    /** A placement that is being worked out. */
-    private static final class Draft {
-        final ClusterMap map;
-        final Teams teams;
-
-        @Nullable
-        Shares shares;
-
-        Draft(ClusterMap map) {
-            this.map = map;
-            teams = new Teams(map.activeMembers(), map.dataGroups());
-        }
-
-        @Nullable
-        Decision advance() {
-            if (shares == null) {
-                shares = teams.advance() ? new Shares(map, teams) : null;
-                return null;
-            }
-            return shares.advance() ? new Decision(map.version(), shares.orders()) : null;
-        }
-    }
-
     private final HousekeepingSettings settings;
     private final Suspicions suspicions;
     private final Balancer balancer;
@@ -73,8 +50,11 @@ final class Planner {
     Decision step(ClusterMap map, long now) {
         noteChanges(map, now);
         if (draft != null) {
-            Decision placed = draft.advance();
-            draft = placed == null ? draft : null;
+            if (!draft.advance()) {
+                return null;
+            }
+            Decision placed = new Decision(draft.basis(), draft.orders());
+            draft = null;
             return placed;
         }
         List<Order> orders = nextOrders(map, now);

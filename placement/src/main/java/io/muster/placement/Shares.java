@@ -1,6 +1,5 @@
 package io.muster.placement;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -27,7 +26,10 @@ final class Shares {
     Shares(ClusterMap map, Teams teams) {
         this.map = map;
         this.teams = teams;
-        teamIds = IntStream.range(0, teams.size()).mapToObj(teams::of).toList();
+        teamIds = IntStream.range(0, teams.size())
+                .mapToObj(teams::nodesOf)
+                .map(teams::idsOf)
+                .toList();
         owners = map.dataGroups().stream()
                 .mapToInt(group -> teams.indexOf(group.target().getFirst()))
                 .toArray();
@@ -67,19 +69,14 @@ final class Shares {
         return lacking + surplus == 0;
     }
 
-    /** Orders that make these shares the map's intention. The directory joins the team that it is closest to. */
-    List<Order> orders() {
-        List<Order> orders = new ArrayList<>();
-        for (int i = 0; i < map.groups().size(); i++) {
-            Group group = map.groups().get(i);
-            List<Integer> team =
-                    teamIds.get(group.isDirectory() ? Math.max(0, closest(group, 1, _ -> true)) : owners[i]);
-            if (!team.equals(group.intended()) || group.lead() != Group.NONE) {
-                orders.add(new Order(Order.Kind.INTEND, group.id(), team));
-            }
-        }
-        orders.add(Order.of(Order.Kind.PLANNED, map.groups().size()));
-        return orders;
+    /** Each group's owner, in the order of the map. */
+    int[] owners() {
+        return owners;
+    }
+
+    /** The directory has no share of its own to upset, and joins the team that it is closest to. */
+    List<Integer> directoryTeam() {
+        return teamIds.get(Math.max(0, closest(map.groups().getLast(), 1, _ -> true)));
     }
 
     private boolean canGive(int node) {

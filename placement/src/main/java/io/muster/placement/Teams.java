@@ -68,11 +68,18 @@ final class Teams {
         return indexById.getOrDefault(id, EMPTY);
     }
 
-    /** The ids of the owner and its backups. */
-    List<Integer> of(int owner) {
-        return IntStream.concat(IntStream.of(owner), Arrays.stream(backups[owner]))
-                .mapToObj(node -> nodes.get(node).id())
-                .toList();
+    /** The owner and its backups. */
+    int[] nodesOf(int owner) {
+        int[] team = new int[1 + backupsEach];
+        team[0] = owner;
+        System.arraycopy(backups[owner], 0, team, 1, backupsEach);
+        return team;
+    }
+
+    List<Integer> idsOf(int[] team) {
+        Integer[] ids = new Integer[team.length];
+        Arrays.setAll(ids, seat -> nodes.get(team[seat]).id());
+        return List.of(ids);
     }
 
     /** The owners whose groups this node backs. */
@@ -208,7 +215,7 @@ final class Teams {
         return clashCost(owner, node) + (mate == EMPTY ? 0 : clashCost(mate, node));
     }
 
-    private int clashCost(int one, int other) {
+    int clashCost(int one, int other) {
         return (zones[one] == zones[other] ? SHARED_ZONE_COST : 0)
                 + (machines[one] == machines[other] ? SHARED_MACHINE_COST : 0);
     }

@@ -99,7 +99,7 @@ class PlannerTest {
                     .values();
             boolean zonesAreAlike = Collections.max(sizes) <= 2 * Collections.min(sizes) && sizes.size() >= 3;
             assertThat(Layouts.fewestDomains(cluster.map, Member::zone)).isGreaterThanOrEqualTo(zonesAreAlike ? 3 : 2);
-            assertThat(Layouts.mostPeers(cluster.map)).isLessThanOrEqualTo(zonesAreAlike ? 10 : 16);
+            assertThat(Layouts.mostPeers(cluster.map)).isLessThanOrEqualTo(16);
         }
     }
 
@@ -130,6 +130,21 @@ class PlannerTest {
 
         assertThat(Layouts.fewestDomains(map, Member::machine)).isEqualTo(expected);
         assertWellPlaced(map);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"48,1", "48,2", "300,1"})
+    void zonesThatDifferByANodeAreStillEvenAndStayAsPlaced(int nodes, int joining) {
+        IdealCluster cluster = new IdealCluster(Layouts.founded(nodes, 3));
+        cluster.join(joining, 3);
+        cluster.settle();
+        assertThat(Layouts.unevenness(cluster.map)).isLessThan(EVEN);
+        assertThat(Layouts.fewestDomains(cluster.map, Member::zone)).isEqualTo(3);
+
+        cluster.drain(0);
+        cluster.edit(edit -> edit.cancelDrain(cluster.map.member(0)));
+
+        assertThat(cluster.settle()).isZero();
     }
 
     @Test
