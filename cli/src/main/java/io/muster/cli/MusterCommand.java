@@ -1,5 +1,7 @@
 package io.muster.cli;
 
+import io.muster.cli.forest.DemoCommand;
+import io.muster.cli.forest.ForestCommand;
 import io.muster.cli.local.LocalCommand;
 import io.muster.client.MusterException;
 import io.muster.server.StartFailure;
@@ -31,6 +33,8 @@ import picocli.CommandLine.ScopeType;
             "3:no answer in time, so the outcome is unknown"
         },
         subcommands = {
+            DemoCommand.class,
+            ForestCommand.class,
             LocalCommand.class,
             CallCommand.class,
             NamespaceCommand.class,

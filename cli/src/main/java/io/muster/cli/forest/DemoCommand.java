@@ -1,0 +1,91 @@
+package io.muster.cli.forest;
+
+import static io.muster.cli.forest.Training.progress;
+
+import io.muster.cli.CommandFailure;
+import io.muster.cli.Patience;
+import io.muster.cli.Survey;
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.forest.Fleet;
+import io.muster.forest.Job;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+        name = "demo",
+        description =
+                "Starts three nodes, trains a random forest while it kills a primary and some workers, compares the model with a single process's, and cleans up.")
+public final class DemoCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    private static final int ONE_WORKER_KILLED_IN = 20;
+
+    @Mixin
+    private ForestOptions options = new ForestOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Job job = options.job();
+        Training.Result result;
+        try (TemporaryCluster temporary = new TemporaryCluster()) {
+            progress("Starting " + NODES + " nodes");
+            result = train(temporary.start(NODES), job);
+        }
+        return result.print(options.json());
+    }
+
+    private static Training.Result train(LocalCluster cluster, Job job) throws InterruptedException {
+        try (Muster muster = cluster.client().connect()) {
+            Namespace namespace = muster.namespaces().create("demo");
+            Training training = new Training(cluster::client, namespace, job);
+            int depth = job.recipe().depth();
+            AtomicInteger nodesKilled = new AtomicInteger();
+            Training.Result result =
+                    training.run(IntStream.range(0, job.workers()).toArray(), (level, worker) -> {
+                        if (level == depth / 2) {
+                            killPrimary(cluster);
+                            nodesKilled.incrementAndGet();
+                        }
+                        if (level == depth / 4 || level == depth / 2 || level == depth * 3 / 4) {
+                            killWorkers(training.fleet(), worker, job.workers());
+                        }
+                    });
+            progress("Dropping the namespace and stopping the nodes");
+            muster.namespaces().drop(namespace);
+            return result.withNodesKilled(nodesKilled.get());
+        }
+    }
+
+    private static void killPrimary(LocalCluster cluster) {
+        Survey survey = new Survey(cluster.addresses(), cluster::client, Survey.USUAL_TIMEOUT);
+        AtomicReference<@Nullable String> address = new AtomicReference<>();
+        Patience.await(Duration.ofMinutes(1), Duration.ofMillis(50), () -> {
+            survey.tryTake()
+                    .ifPresent(view -> address.set(view.locate(Job.BARRIER).primary()));
+            return address.get() != null;
+        });
+        NodeProcess primary = Optional.ofNullable(address.get())
+                .map(cluster::nodeAt)
+                .orElseThrow(() -> CommandFailure.noAnswer("the barrier's group has no primary to kill"));
+        progress("    killing node %d (pid %d), the barrier's primary, with SIGKILL"
+                .formatted(primary.index(), primary.pid()));
+        primary.kill();
+    }
+
+    /** The first has just merged, so its rerun repeats a merge that took effect. The others may be anywhere. */
+    private static void killWorkers(Fleet fleet, int first, int workers) {
+        int count = Math.ceilDiv(workers, ONE_WORKER_KILLED_IN);
+        progress("    killing and restarting " + count + " of the workers");
+        IntStream.range(first, first + count).forEach(worker -> fleet.kill(worker % workers));
+    }
+}

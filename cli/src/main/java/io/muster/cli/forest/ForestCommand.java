@@ -1,0 +1,106 @@
+package io.muster.cli.forest;
+
+import io.muster.cli.ClusterOptions;
+import io.muster.cli.CommandFailure;
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.forest.Job;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "forest",
+        description = "Trains a random forest on a running cluster, and compares it with a single process's.")
+public final class ForestCommand implements Callable<Integer> {
+    /** Frees a run's own namespace even if the command is killed. */
+    private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
+
+    @Mixin
+    private ForestOptions options = new ForestOptions();
+
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--namespace",
+            paramLabel = "NS",
+            description =
+                    "Trains here, creating it if need be, and keeps it: the same command carries on an unfinished run. Default: a new one, dropped at the end.")
+    private @Nullable String namespace;
+
+    @Option(
+            names = "--part",
+            paramLabel = "I/N",
+            description =
+                    "Runs only share I, from 0, of N equal shares of --workers. Start every part with the same --namespace and other options.")
+    private String part = "0/1";
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Job job = options.job();
+        int[] workers = workersOfPart(job.workers());
+        try (Muster muster = cluster.client().connect()) {
+            if (namespace != null) {
+                return train(findOrCreate(muster, namespace), job, workers);
+            }
+            Namespace own = muster.namespaces().create("forest-" + UUID.randomUUID(), ABANDONED_AFTER);
+            try (Closeable _ = () -> muster.namespaces().drop(own)) {
+                return train(own, job, workers);
+            }
+        }
+    }
+
+    private int train(Namespace where, Job job, int[] workers) throws InterruptedException {
+        return new Training(cluster::client, where, job)
+                .run(workers, (_, _) -> {})
+                .print(options.json());
+    }
+
+    private int[] workersOfPart(int total) {
+        Matcher fraction = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})").matcher(part);
+        if (!fraction.matches()) {
+            throw CommandFailure.wrongUsage("--part must be I/N, such as 0/4, not " + part);
+        }
+        int index = Integer.parseInt(fraction.group(1));
+        int parts = Integer.parseInt(fraction.group(2));
+        if (index >= parts || parts > total) {
+            throw CommandFailure.wrongUsage("--part I/N needs I below N, and N at most --workers, not " + part);
+        }
+        if (parts > 1 && namespace == null) {
+            throw CommandFailure.wrongUsage("--part needs --namespace, where the parts meet");
+        }
+        return IntStream.range(0, total)
+                .filter(worker -> worker % parts == index)
+                .toArray();
+    }
+
+    private static Namespace findOrCreate(Muster muster, String name) {
+        if (name.contains("/")) {
+            return parseToken(name);
+        }
+        try {
+            return muster.namespaces().create(name);
+        } catch (DidNotHappenException refused) {
+            return muster.namespaces().find(name).orElseThrow(() -> refused);
+        }
+    }
+
+    private static Namespace parseToken(String token) {
+        try {
+            return Namespace.parse(token);
+        } catch (IllegalArgumentException e) {
+            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        }
+    }
+}

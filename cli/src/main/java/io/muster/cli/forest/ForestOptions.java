@@ -1,0 +1,72 @@
+package io.muster.cli.forest;
+
+import io.muster.cli.CommandFailure;
+import io.muster.forest.CsvFile;
+import io.muster.forest.Dataset;
+import io.muster.forest.Job;
+import io.muster.forest.Recipe;
+import io.muster.forest.Table;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What to train, for both {@code demo} and {@code forest}. */
+final class ForestOptions {
+    private static final int MAX_WORKERS = 100_000;
+    private static final int MAX_TREES = 10_000;
+    private static final int MAX_DEPTH = 64;
+
+    @Option(names = "--workers", paramLabel = "N", description = "Workers, each with its own connection. Default: 100.")
+    private int workers = 100;
+
+    @Option(names = "--trees", paramLabel = "N", description = "Default: 60.")
+    private int trees = 60;
+
+    @Option(names = "--depth", paramLabel = "N", description = "The levels of splits in a tree. Default: 12.")
+    private int depth = 12;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Decides every random choice. Default: 1.")
+    private long seed = 1;
+
+    @Option(
+            names = "--csv",
+            paramLabel = "FILE",
+            description = "Numeric columns under a header. Default: made-up data.")
+    private @Nullable Path csv;
+
+    @Option(names = "--label", paramLabel = "COLUMN", description = "The column of --csv to predict.")
+    private @Nullable String label;
+
+    @Option(names = "--ignore", paramLabel = "COLUMN", description = "A column of --csv to leave out. May be repeated.")
+    private List<String> ignored = new ArrayList<>();
+
+    @Option(names = "--json", description = "Prints the result as one JSON object.")
+    private boolean json;
+
+    boolean json() {
+        return json;
+    }
+
+    Job job() {
+        checkRange("--workers", workers, MAX_WORKERS);
+        checkRange("--trees", trees, MAX_TREES);
+        checkRange("--depth", depth, MAX_DEPTH);
+        if ((csv == null) != (label == null || label.isBlank())) {
+            throw CommandFailure.wrongUsage("--csv FILE and --label COLUMN go together");
+        }
+        try {
+            Table table = csv == null || label == null ? Table.synthetic(seed) : CsvFile.read(csv, label, ignored);
+            return new Job(new Recipe(new Dataset(table), trees, depth, seed), workers);
+        } catch (IllegalArgumentException e) {
+            throw CommandFailure.refused(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private static void checkRange(String option, int value, int max) {
+        if (value < 1 || value > max) {
+            throw CommandFailure.wrongUsage(option + " must be from 1 to " + max + ", not " + value);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.muster.cli.forest;
+
+import io.muster.cli.local.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A local cluster whose processes and folder go when it is closed, or when this process is told to end. */
+final class TemporaryCluster implements AutoCloseable {
+    private @Nullable Path folder;
+
+    /** Synchronized, so that Ctrl-C cannot clean up between the starts of two nodes. */
+    synchronized LocalCluster start(int nodes) throws IOException {
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+        folder = Files.createTempDirectory("muster-demo-");
+        return LocalCluster.create(folder, nodes);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (folder == null) {
+            return;
+        }
+        try {
+            if (LocalCluster.existsIn(folder)) {
+                LocalCluster.open(folder).close();
+            }
+            try (Stream<Path> paths = Files.walk(folder)) {
+                for (Path path : paths.toList().reversed()) {
+                    Files.delete(path);
+                }
+            }
+            folder = null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
