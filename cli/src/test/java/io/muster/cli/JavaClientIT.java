@@ -1,0 +1,232 @@
+package io.muster.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.client.Barrier;
+import io.muster.client.Counter;
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Latch;
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.client.SharedMap;
+import io.muster.client.SharedMap.Merge;
+import io.muster.client.SharedQueue;
+import io.muster.client.SharedSemaphore;
+import io.muster.client.SharedValue;
+import io.muster.protocol.Status;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against real nodes. */
+@Timeout(120)
+class JavaClientIT {
+    private static final Duration BRIEFLY = Duration.ofMillis(20);
+    private static final Duration LONG = Duration.ofMinutes(5);
+
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Muster muster;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.create(folder.resolve("cluster"), 3);
+        try (Muster driver = cluster.client().connect()) {
+            muster = cluster.client()
+                    .namespace(driver.namespaces().create("methods"))
+                    .connect();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+        muster.close();
+    }
+
+    private static void assertRefused(ThrowingCallable call, Status status) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        DidNotHappenException.class, e -> assertThat(e.status()).isEqualTo(status));
+    }
+
+    @Test
+    void theManualsExamplesRunOnTheClientsJarAlone() throws Exception {
+        String examples = Pattern.compile("(?s)```java\n(.*?)```")
+                .matcher(Files.readString(Path.of("../docs/java-client.md")))
+                .results()
+                .map(example -> example.group(1))
+                .collect(Collectors.joining());
+        Path source = Files.writeString(folder.resolve("Examples.java"), """
+                import io.muster.client.*;
+                import java.time.*;
+                import java.util.*;
+                import java.util.concurrent.*;
+                class Examples { public static void main(String... args) { String addresses = args[0]; %s } }
+                """.formatted(examples));
+        try (DirectoryStream<Path> jars = Files.newDirectoryStream(Path.of("../client/target"), "*.jar")) {
+            String java =
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
+            Process run = new ProcessBuilder(
+                            java,
+                            "--source",
+                            "17",
+                            "-cp",
+                            jars.iterator().next().toString(),
+                            source.toString(),
+                            cluster.node(0).address())
+                    .redirectErrorStream(true)
+                    .start();
+            assertThat(run.inputReader().lines().toList())
+                    .containsExactly("0 0 [1, 2, 3]", "NO_ANSWER", "0", "false", "5", "5");
+            assertThat(run.waitFor()).isZero();
+        }
+    }
+
+    @Test
+    void counter() {
+        Counter counter = muster.counter("counter");
+        counter.set(4);
+        assertThat(counter.getAndSet(5)).isEqualTo(4);
+        assertThat(counter.getAndIncrement()).isEqualTo(5);
+        assertThat(counter.incrementAndGet()).isEqualTo(7);
+        assertThat(counter.compareAndSet(7, 8)).isTrue();
+        assertThat(counter.claim(5, 10)).isEqualTo(new Counter.Claim(8, 2));
+        assertThat(counter.claim(5, 10).isEmpty()).isTrue();
+        assertRefused(() -> counter.addAndGet(Long.MAX_VALUE), Status.OVERFLOW);
+        assertRefused(() -> muster.map("counter").size(), Status.WRONG_TYPE);
+        assertThat(counter.delete()).isTrue();
+        assertThat(counter.get()).isZero();
+    }
+
+    @Test
+    void map() {
+        SharedMap map = muster.map("map");
+        assertThat(map.set("a", 1)).isTrue();
+        assertThat(map.put("a", 2)).isEqualTo(1L);
+        assertThat(map.putIfAbsent("a", 3)).isEqualTo(2L);
+        assertThat(map.compareAndSet("b", null, 9)).isTrue();
+        map.mergeAll(Map.of("a", 5, "b", 5), Merge.MAX);
+        map.merge("b", 6, Merge.MIN);
+        assertThat(map.mergeAndGet("a", 2)).isEqualTo(7L);
+        assertThat(map.all()).isEqualTo(Map.of("a", 7L, "b", 6L));
+        SharedMap.Page first = map.page(null, 1);
+        assertThat(map.page(first.next(), 5).entries()).hasSize(1).isNotEqualTo(first.entries());
+        assertThat(map.remove("a")).isEqualTo(7L);
+        assertThat(map.get("a")).isNull();
+        map.merge("weights", new double[] {0.5});
+        assertThat(map.getDoubles("weights")).containsExactly(0.5);
+    }
+
+    @Test
+    void o2_theLargestVectorGetsThrough() {
+        long[] vector = new SplittableRandom(1).longs(2 << 20).toArray();
+        muster.map("large").merge("votes", vector);
+        assertThat(Arrays.mismatch(muster.map("large").getLongs("votes"), vector))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void latchAndBarrier() {
+        Latch latch = muster.latch("latch");
+        CompletableFuture<Void> opened = latch.awaitAsync();
+        assertThat(latch.init(2)).isTrue();
+        assertThat(latch.countDown("ada")).isEqualTo(latch.countDown("ada")).isEqualTo(latch.getCount());
+        assertThat(latch.countDown()).isZero();
+        opened.join();
+
+        Barrier barrier = muster.barrier("barrier", 2);
+        assertRefused(() -> barrier.await(BRIEFLY), Status.WAIT_LIMIT);
+        CompletableFuture<Long> other = barrier.awaitAsync(0, 0);
+        assertThat(barrier.await(1, 0, LONG)).isZero().isEqualTo(other.join());
+        assertThat(barrier.status()).containsEntry("round", 1L);
+        assertThat(barrier.abort("enough")).isZero();
+    }
+
+    @Test
+    void valueQueueAndSemaphore() {
+        SharedValue value = muster.value("value");
+        assertThat(value.await(BRIEFLY)).isNull();
+        assertThat(value.compareAndSet(null, "model")).isTrue();
+        assertThat(value.await()).isEqualTo(value.get()).isEqualTo("model");
+
+        SharedQueue queue = muster.queue("queue");
+        assertThat(queue.poll(BRIEFLY)).isNull();
+        assertThat(queue.put("job")).isEqualTo(queue.size()).isEqualTo(1);
+        assertThat(queue.peek()).isEqualTo(queue.take()).isEqualTo("job");
+        assertThat(queue.poll()).isNull();
+
+        SharedSemaphore semaphore = muster.semaphore("semaphore");
+        assertThat(semaphore.init(2)).isTrue();
+        long lease = semaphore.acquire(2, LONG);
+        assertThat(semaphore.tryAcquire(1, BRIEFLY)).isEmpty();
+        assertThat(semaphore.renew(lease, LONG) && semaphore.release(lease)).isTrue();
+        assertThat(semaphore.tryAcquire(1, LONG, LONG)).isPresent();
+        assertThat(semaphore.availablePermits()).isEqualTo(1);
+    }
+
+    @Test
+    void b6_lastNightsWorkerCannotTouchTonightsRun() {
+        Namespace old = muster.namespaces().create("nightly");
+        assertThat(muster.namespaces().drop("nightly")).isTrue();
+        Namespace fresh = muster.namespaces().create("nightly");
+        assertThat(muster.namespaces().drop(old)).isFalse();
+        assertThat(muster.namespaces().find("nightly")).hasValue(fresh);
+        assertThat(muster.namespaces().list()).contains(fresh);
+        try (Muster late = cluster.client().namespace(old).connect();
+                Muster timely = cluster.client().namespace("nightly").connect()) {
+            assertRefused(() -> late.counter("trees").incrementAndGet(), Status.NO_NAMESPACE);
+            assertThat(timely.counter("trees").incrementAndGet()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void s1_aStepKeyRunsOnce() {
+        for (int run = 0; run < 2; run++) {
+            try (Muster ada = cluster.client().clientName("ada").connect()) {
+                assertThat(ada.step("claim").counter("steps").incrementAndGet()).isEqualTo(1);
+                assertRefused(() -> ada.step("claim").counter("steps").addAndGet(2), Status.CONFLICT);
+            }
+        }
+    }
+
+    @Test
+    void e1_callsUnderWayWhenTheHomeNodeDiesRunOnce() throws IOException {
+        Counter counter = muster.counter("failover");
+        counter.get();
+        var home = cluster.nodeAt(muster.node().orElseThrow());
+        List<CompletableFuture<Long>> calls = IntStream.range(0, 20_000)
+                .mapToObj(i -> {
+                    if (i == 10_000) {
+                        home.kill();
+                    }
+                    return counter.getAndIncrementAsync();
+                })
+                .toList();
+        assertThat(calls.stream().mapToLong(CompletableFuture::join).sorted().toArray())
+                .isEqualTo(LongStream.range(0, 20_000).toArray());
+        cluster.start(home.index());
+        cluster.awaitHealthy();
+    }
+}
