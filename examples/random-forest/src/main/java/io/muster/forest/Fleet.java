@@ -3,6 +3,7 @@ package io.muster.forest;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
+import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,10 +85,12 @@ public final class Fleet {
                 return;
             } catch (MusterException e) {
                 boolean wasKilled = running.remove(worker) == null;
-                if (!wasKilled) {
+                // Superseded: another run has checkpointed further on, perhaps a killed one whose call landed late.
+                if (wasKilled) {
+                    reruns.incrementAndGet();
+                } else if (e.status() != Status.SUPERSEDED) {
                     throw e;
                 }
-                reruns.incrementAndGet();
             }
         }
     }
