@@ -6,6 +6,9 @@ import io.muster.protocol.ByteReader;
 public record Entry(long term, byte[] bytes) {
     public static final int FIRST_COMMAND = 2;
 
+    /** The command that splits the group. A replica that holds it must apply it, and never skip it by a snapshot. */
+    public static final int SPLIT = FIRST_COMMAND + 1;
+
     static final int NEW_TERM = 0;
     static final int MEMBERSHIP = 1;
 

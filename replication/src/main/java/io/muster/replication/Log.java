@@ -78,6 +78,9 @@ public final class Log {
         if (entry.kind() == Entry.MEMBERSHIP) {
             latest = Membership.read(entry.body());
             memberships.put(lastIndex, latest);
+        } else if (entry.kind() == Entry.SPLIT) {
+            latest = latest.withSplit(last());
+            memberships.put(lastIndex, latest);
         }
     }
 

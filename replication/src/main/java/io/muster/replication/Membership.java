@@ -11,14 +11,20 @@ import java.util.stream.Stream;
  *
  * @param planVersion the newest placement plan that the group has followed
  * @param admittedLife the life of the learner that this change made a voter, or 0
+ * @param splits where the log has had {@link Entry#SPLIT} entries, up to this point
  */
 public record Membership(
-        long version, long planVersion, List<Integer> voters, List<Integer> learners, long admittedLife) {
+        long version,
+        long planVersion,
+        List<Integer> voters,
+        List<Integer> learners,
+        long admittedLife,
+        List<Position> splits) {
     /** What a replica with no state knows. */
-    public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0);
+    public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0, List.of());
 
     public static Membership founding(List<Integer> voters, long planVersion) {
-        return new Membership(1, planVersion, List.copyOf(voters), List.of(), 0);
+        return new Membership(1, planVersion, List.copyOf(voters), List.of(), 0, List.of());
     }
 
     public boolean isVoter(int node) {
@@ -38,21 +44,27 @@ public record Membership(
     }
 
     Membership withLearner(int node, long plan) {
-        return new Membership(version + 1, plan, voters, plus(learners, node), 0);
+        return new Membership(version + 1, plan, voters, plus(learners, node), 0, splits);
     }
 
     Membership withVoter(int node, long life, long plan) {
-        return new Membership(version + 1, plan, plus(voters, node), minus(learners, node), life);
+        return new Membership(version + 1, plan, plus(voters, node), minus(learners, node), life, splits);
     }
 
     Membership without(int node, long plan) {
-        return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0);
+        return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0, splits);
+    }
+
+    Membership withSplit(Position split) {
+        return new Membership(version, planVersion, voters, learners, admittedLife, plus(splits, split));
     }
 
     public ByteWriter write(ByteWriter out) {
         out.varint(version).varint(planVersion).i64(admittedLife);
         writeNodes(out, voters);
         writeNodes(out, learners);
+        out.varint(splits.size());
+        splits.forEach(split -> split.write(out));
         return out;
     }
 
@@ -60,7 +72,11 @@ public record Membership(
         long version = in.varint();
         long planVersion = in.varint();
         long admittedLife = in.i64();
-        return new Membership(version, planVersion, readNodes(in), readNodes(in), admittedLife);
+        return new Membership(version, planVersion, readNodes(in), readNodes(in), admittedLife, readSplits(in));
+    }
+
+    private static List<Position> readSplits(ByteReader in) {
+        return Stream.generate(() -> Position.read(in)).limit(in.count()).toList();
     }
 
     public static void writeNodes(ByteWriter out, List<Integer> nodes) {
@@ -76,8 +92,8 @@ public record Membership(
         return List.copyOf(nodes);
     }
 
-    private static List<Integer> plus(List<Integer> nodes, int node) {
-        return Stream.concat(nodes.stream(), Stream.of(node)).toList();
+    private static <T> List<T> plus(List<T> list, T element) {
+        return Stream.concat(list.stream(), Stream.of(element)).toList();
     }
 
     private static List<Integer> minus(List<Integer> nodes, int node) {

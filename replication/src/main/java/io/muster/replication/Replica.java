@@ -233,6 +233,11 @@ public final class Replica {
         return state.log.holds(position);
     }
 
+    /** Commits the splits in this log that are also in a membership which the group has committed. */
+    public void commitSplitsOf(Membership committed) {
+        committed.splits().stream().filter(state.log::holds).forEach(split -> state.commitThrough(split.index()));
+    }
+
     /** Moves to a wanted snapshot whose adoption has just been written. */
     public void install(Position position, Membership membership) {
         state.install(position, membership);

@@ -10,7 +10,7 @@ final class Commands {
     static final int CALLS = Entry.FIRST_COMMAND;
 
     /** Varint slot: the first of the new group. */
-    static final int SPLIT = CALLS + 1;
+    static final int SPLIT = Entry.SPLIT;
 
     /** Every replica takes its digest here. */
     static final int AUDIT = CALLS + 2;

@@ -64,6 +64,9 @@ final class Download {
         if (backlogged || complete) {
             heardAt = now; // The sender is waiting for this node.
         }
+        if (complete) {
+            group.applySplitsOf(reader.header().membership());
+        }
         // An old snapshot that arrives after newer entries must not undo them (R5).
         if (!group.replica.wantsSnapshot(reader.header().position()) || now - heardAt > Upload.STALL_MILLIS) {
             cancel();

@@ -201,6 +201,15 @@ public final class Group {
         }
     }
 
+    /**
+     * Comes before this replica gives up its log, for a snapshot or for good. A split counts as stored on the majority
+     * that logged it, so each of those must make the child, or the child's only copy could be the primary's (M4).
+     */
+    void applySplitsOf(Membership committed) {
+        replica.commitSplitsOf(committed);
+        applyCommitted(Long.MAX_VALUE);
+    }
+
     /** Makes a finished snapshot of this replica's own state its base on disk. */
     void adopt(Store.SnapshotWriter snapshot, long index) {
         adopt(snapshot, index, true);

@@ -50,10 +50,16 @@ final class GroupLoader {
         }
     }
 
-    /** Takes the state that a replayed split has made. Returns false if the disk knows nothing of that child. */
+    /** Takes the state that a replayed split has made. Returns false if the disk has no data of that child. */
     boolean offer(Group parent, GroupState state, Membership membership) {
-        children.put(state.start(), new Start(new SnapshotHeader(Position.BIRTH, membership), state, parent));
-        return unloaded.containsKey(state.start());
+        int id = state.start();
+        children.put(id, new Start(new SnapshotHeader(Position.BIRTH, membership), state, parent));
+        GroupRecord record = unloaded.get(id);
+        if (record != null && record.base() == GroupRecord.Base.NONE) {
+            unloaded.remove(id);
+            load(id, record);
+        }
+        return unloaded.containsKey(id);
     }
 
     private void load(int id, GroupRecord record) {

@@ -207,14 +207,15 @@ public final class Groups {
             return;
         }
         Group early = find(id);
-        if (removed.containsKey(id) || (early != null && (early.hasState() || !unborn.contains(id)))) {
+        if (removed.containsKey(id) || (early != null && early.hasState())) {
             return;
         }
+        HardState hardState = early == null || unborn.contains(id)
+                ? parent.replica.childState(parent.appliedIndex(), early == null ? 0 : early.replica.term())
+                : early.replica.hardState();
         if (early != null) {
             retire(early);
         }
-        HardState hardState =
-                parent.replica.childState(parent.appliedIndex(), early == null ? 0 : early.replica.term());
         GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState);
         services.store().saveRecord(id, record.encode());
         Group child = add(id, record, new Log(Position.BIRTH, membership), state, false);
@@ -230,6 +231,7 @@ public final class Groups {
     /** Deletes a replica on its own group's word, never because a map lacks it (M6). */
     void remove(int id, Membership proof) {
         Group group = byId.get(id);
+        group.applySplitsOf(proof);
         if (group.isPinned()) {
             return; // It will be told again.
         }
