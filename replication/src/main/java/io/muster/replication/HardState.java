@@ -20,6 +20,11 @@ public record HardState(long term, int votedFor, long commit, long trustedLineag
         return new HardState(term, Replica.NOBODY, 0, 0, 0, true);
     }
 
+    /** An empty replica on a node that is not known to have lost any of the group's data. */
+    public static HardState unfilled() {
+        return new HardState(0, Replica.NOBODY, 0, 0, 0, false);
+    }
+
     public HardState damaged() {
         return new HardState(term, votedFor, commit, 0, 0, true);
     }

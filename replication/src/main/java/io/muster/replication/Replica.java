@@ -293,12 +293,15 @@ public final class Replica {
         }
     }
 
+    /** It also makes an empty replica on a voter that has none, without which there may never be a majority. */
     private void askWhetherRemoved() {
         Membership membership = state.log.membership();
+        Membership committed = state.committedMembership();
         Stream.concat(membership.everyone().stream(), host.plannedNodes().stream())
                 .distinct()
                 .filter(node -> node != state.self)
-                .forEach(node -> host.send(node, new Inquiry(term(), state.life, membership.version(), false, false)));
+                .forEach(node -> host.send(
+                        node, new Inquiry(term(), state.life, committed.version(), committed.isVoter(node), false)));
     }
 
     /** Slightly sooner than this replica's own timeout, so that the first backup to stand is not turned down. */

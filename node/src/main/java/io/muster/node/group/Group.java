@@ -7,6 +7,7 @@ import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
+import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
@@ -49,6 +50,7 @@ public final class Group {
     private @Nullable Primary primary;
     private long appliedIndex;
     private long savedIndex;
+    private boolean sound;
     private long announcedTerm;
     private int announcedPrimary = Replica.NOBODY;
 
@@ -123,6 +125,16 @@ public final class Group {
                 state == null ? 0 : state.objectCount(),
                 state == null ? 0 : state.waiterCount(),
                 stateBytes());
+    }
+
+    /** True once: when the replica has lost nothing, and has applied any split from before its recovery. */
+    boolean hasBecomeSound() {
+        if (sound || state == null) {
+            return false;
+        }
+        HardState hardState = replica.hardState();
+        sound = !hardState.lost() && appliedIndex >= hardState.trustedAfter();
+        return sound;
     }
 
     long stateBytes() {

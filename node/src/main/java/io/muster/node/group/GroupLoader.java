@@ -1,6 +1,7 @@
 package io.muster.node.group;
 
 import io.muster.replication.Entry;
+import io.muster.replication.HardState;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Position;
@@ -81,7 +82,11 @@ final class GroupLoader {
             if (!empty) {
                 LOG.error("Group {}: its data on disk is damaged, and will be refilled from its peers", id);
             }
-            groups.addEmpty(id, record.hardState().term());
+            groups.addEmpty(
+                    id,
+                    empty
+                            ? record.hardState()
+                            : HardState.empty(record.hardState().term()));
             eraseLeftovers(id, entries);
             return;
         }

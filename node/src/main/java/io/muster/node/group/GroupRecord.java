@@ -36,10 +36,6 @@ public record GroupRecord(Base base, HardState hardState, int end, Membership me
         return new GroupRecord(base, hardState, 0, Membership.UNKNOWN);
     }
 
-    static GroupRecord empty(long term) {
-        return of(Base.NONE, HardState.empty(term));
-    }
-
     GroupRecord with(HardState newer) {
         return new GroupRecord(base, newer, end, membership);
     }

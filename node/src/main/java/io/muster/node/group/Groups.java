@@ -39,6 +39,7 @@ public final class Groups {
     long digestMismatches;
 
     private final Services services;
+    private final IntactSlots intact;
     private final NavigableMap<Integer, Group> inOrder = new TreeMap<>();
     private final Int2ObjectMap<Group> byId = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, GroupRecord> removed = new HashMap<>();
@@ -50,11 +51,13 @@ public final class Groups {
 
     public Groups(Services services) {
         this.services = services;
+        intact = new IntactSlots(services.store());
         snapshots = new Snapshots(services, this);
     }
 
     /** Restores the snapshots and replays the log. */
     public void load(Store.Contents contents) {
+        intact.load(contents);
         loader = new GroupLoader(services, this, contents);
         loader.loadAll();
         loader = null;
@@ -139,6 +142,9 @@ public final class Groups {
         long logBytes = 0;
         for (Group group : all()) {
             group.tick();
+            if (group.hasBecomeSound()) {
+                intact.add(group.id, group.state().end());
+            }
             activate(group);
             stateBytes += group.stateBytes();
             largestSnapshot = Math.max(largestSnapshot, services.store().snapshotBytes(group.id));
@@ -190,8 +196,8 @@ public final class Groups {
         return group;
     }
 
-    Group addEmpty(int id, long term) {
-        GroupRecord record = GroupRecord.empty(term);
+    Group addEmpty(int id, HardState hardState) {
+        GroupRecord record = GroupRecord.of(GroupRecord.Base.NONE, hardState);
         services.store().saveRecord(id, record.encode());
         return add(id, record, new Log(Position.NOTHING, Membership.UNKNOWN), null, true);
     }
@@ -249,7 +255,7 @@ public final class Groups {
         if (!group.isPinned()) {
             LOG.error("Group {}: discarding this replica, because {}", id, reason);
             retire(group);
-            addEmpty(id, term);
+            addEmpty(id, HardState.empty(term));
             services.store().erase(id);
         }
     }
@@ -274,10 +280,12 @@ public final class Groups {
         };
         GroupRecord marker = removed.get(id);
         if (memberAtVersion > (marker == null ? 0 : marker.membership().version())) {
-            if (removed.remove(id) == null) {
-                unborn.add(id);
+            if (marker != null) {
+                removed.remove(id);
+                return addEmpty(id, marker.hardState());
             }
-            return addEmpty(id, marker == null ? 0 : marker.hardState().term());
+            unborn.add(id);
+            return addEmpty(id, intact.contains(id) ? HardState.unfilled() : HardState.empty(0));
         }
         if (marker != null && message instanceof Message.Inquiry inquiry) {
             Membership proof = marker.membership();

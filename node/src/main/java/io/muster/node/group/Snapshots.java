@@ -127,7 +127,11 @@ final class Snapshots {
         if (jobs.isEmpty() && downloads.isEmpty()) {
             return false;
         }
-        downloads.removeIf(download -> download.isOver(this));
+        for (Download download : List.copyOf(downloads)) { // One that applies a split cancels its child's.
+            if (downloads.contains(download) && download.isOver(this)) {
+                downloads.remove(download);
+            }
+        }
         if (jobs.removeIf(ImageJob::isOver)) {
             planSave();
         }
