@@ -18,6 +18,7 @@ import org.apache.commons.rng.UniformRandomProvider;
 /** What the workloads of one part share. Closes every connection that was opened through it. */
 public final class Run implements AutoCloseable {
     private static final int CONNECTING_AT_ONCE = 64;
+    private static final int SWEEPERS = 6;
 
     private final Site site;
     private final BenchOptions options;
@@ -27,6 +28,7 @@ public final class Run implements AutoCloseable {
     private final SplittableRandom random;
     private final Findings findings = new Findings();
     private final Queue<Caller> opened = new ConcurrentLinkedQueue<>();
+    private final List<Caller> sweepers;
     private List<Caller> workers = List.of();
 
     public Run(Site site, BenchOptions options, PrintWriter log) {
@@ -36,6 +38,7 @@ public final class Run implements AutoCloseable {
         window = new Window(log, options.progress());
         fleet = new Fleet(keep(site.connect()), options);
         random = new SplittableRandom(fleet.seed() + ((long) options.part() << Integer.SIZE));
+        sweepers = connect(IntStream.range(0, SWEEPERS));
     }
 
     public BenchOptions options() {
@@ -65,6 +68,11 @@ public final class Run implements AutoCloseable {
     /** An independent stream of random numbers, for one thread at a time. */
     synchronized UniformRandomProvider newRandom() {
         return random.split()::nextLong;
+    }
+
+    /** For loading and final reads. Connected at the start, since the addresses given may be dead by the end. */
+    List<Caller> sweepers() {
+        return sweepers;
     }
 
     /** A caller for each of this part's workers, connected on first use. Workers may share callers. */

@@ -6,19 +6,16 @@ import io.muster.bench.check.Findings;
 import io.muster.bench.check.Ledger;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.store.Caller;
-import io.muster.client.MusterException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 
 /** Makes one call for each of many objects as fast as the store allows: to load them, or to check final totals. */
 final class Sweep {
     /** Counts, in a summary, the audits that could not be finished. The balances then prove nothing. */
     static final String INCOMPLETE = "incomplete audits";
 
-    private static final int CONNECTIONS = 6;
     private static final int MOST_UNANSWERED = 4096;
 
     /** Calls in a row on one connection, so that they share its writes. */
@@ -34,14 +31,7 @@ final class Sweep {
 
     /** Stops at the first failed call, and returns whether there was none. */
     static boolean over(Run run, String activity, int[] items, Step step) throws InterruptedException {
-        int connections = Math.min(CONNECTIONS, Math.ceilDiv(items.length, BURST));
-        List<Caller> callers;
-        try {
-            callers = run.connect(IntStream.range(0, connections));
-        } catch (MusterException failure) {
-            run.findings().failure(failure);
-            return false;
-        }
+        List<Caller> callers = run.sweepers();
         Semaphore room = new Semaphore(MOST_UNANSWERED);
         AtomicBoolean failed = new AtomicBoolean();
         Completion completion = (_, failure) -> {
@@ -55,7 +45,7 @@ final class Sweep {
         for (int from = 0; from < items.length && !failed.get(); from += BURST) {
             int to = Math.min(from + BURST, items.length);
             room.acquire(to - from);
-            Caller caller = callers.get(from / BURST % connections);
+            Caller caller = callers.get(from / BURST % callers.size());
             for (int i = from; i < to; i++) {
                 step.send(caller, items[i], completion);
             }
