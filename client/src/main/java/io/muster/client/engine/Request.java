@@ -169,7 +169,7 @@ public final class Request<T> extends CompletableFuture<T> {
         if (failure == null) {
             try {
                 complete(convert.apply(value));
-            } catch (ClassCastException e) {
+            } catch (RuntimeException e) { // Such as a value of another type than the method promises.
                 super.completeExceptionally(e);
             }
         } else if (atWaitLimit != null && failure instanceof MusterException e && e.status() == Status.WAIT_LIMIT) {

@@ -26,6 +26,15 @@ final class Loop extends Thread {
     private static final long ORIGIN = System.nanoTime();
     private static final @Nullable Loop[] LOOPS = new Loop[Runtime.getRuntime().availableProcessors()];
     private static int nextLoop;
+    private static volatile boolean exiting;
+
+    static {
+        try {
+            Runtime.getRuntime().addShutdownHook(new Thread(Loop::prepareForExit, "muster-exit"));
+        } catch (IllegalStateException alreadyExiting) {
+            exiting = true;
+        }
+    }
 
     final Selector selector;
     final ByteBuffer readBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
@@ -59,6 +68,16 @@ final class Loop extends Thread {
         }
         nextLoop = (index + 1) % LOOPS.length;
         return loop;
+    }
+
+    /** The JVM's exit waits for threads that are in a system call. Loops go on serving, for other shutdown hooks. */
+    private static synchronized void prepareForExit() {
+        exiting = true;
+        for (Loop loop : LOOPS) {
+            if (loop != null) {
+                loop.selector.wakeup();
+            }
+        }
     }
 
     static long now() {
@@ -114,7 +133,7 @@ final class Loop extends Thread {
             asleepUntil = AWAKE;
             selector.selectNow(onReady);
         } else {
-            selector.select(onReady, TimeUnit.NANOSECONDS.toMillis(nanos) + 1);
+            selector.select(onReady, exiting ? 1 : TimeUnit.NANOSECONDS.toMillis(nanos) + 1);
         }
         asleepUntil = AWAKE;
     }
