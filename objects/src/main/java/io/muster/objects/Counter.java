@@ -91,6 +91,11 @@ final class Counter implements LiveObject {
     }
 
     @Override
+    public long touch(int depth) {
+        return value;
+    }
+
+    @Override
     public Saved save() {
         long saved = value;
         return out -> {

@@ -131,6 +131,11 @@ abstract class Entries implements LiveObject {
     }
 
     @Override
+    public final long touch(int depth) {
+        return depth == 0 ? size : tree.touch(depth - 1);
+    }
+
+    @Override
     public final Saved save() {
         MapImage opened = new MapImage(tree, size, () -> image = null);
         image = opened;

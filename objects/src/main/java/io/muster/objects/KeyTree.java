@@ -12,6 +12,7 @@ final class KeyTree {
     /** With keys of at most 1,024 bytes, offsets fit 16 bits. */
     private static final int MAX_ENTRIES = 32;
 
+    private static final int FEW_VALUES = 4;
     private static final byte[] NO_KEYS = {};
     private static final Object[] NO_VALUES = {};
 
@@ -36,6 +37,22 @@ final class KeyTree {
         }
         int index = node.search(bytes, from, to, 0);
         return index < 0 ? null : node.values[index];
+    }
+
+    /** Loads this node, then its arrays, then its values if they are few. */
+    long touch(int depth) {
+        if (depth == 0) {
+            return branch ? 1 : 0;
+        }
+        long sum = keys.length + values.length;
+        if (depth > 1 && values.length <= FEW_VALUES) {
+            for (Object value : values) {
+                sum += value instanceof long[] longs && longs.length > 0
+                        ? longs[longs.length / 2] + longs[longs.length - 1]
+                        : 0;
+            }
+        }
+        return sum;
     }
 
     /** Returns the value that was there. */

@@ -30,6 +30,11 @@ public interface LiveObject {
     /** An estimate of the heap that the object holds, in constant time. */
     long bytes();
 
+    /** A hint to load the data that is this many pointers away into the cache. The result means nothing. */
+    default long touch(int depth) {
+        return 0;
+    }
+
     /** A state fixed at one instant. An object has at most one open at a time. */
     interface Saved {
         /**

@@ -21,7 +21,9 @@ public final class ByteReader {
 
     /** Points this reader at other bytes, so that hot paths allocate nothing. */
     public ByteReader wrap(byte[] source, int offset, int length) {
-        bytes = source;
+        if (bytes != source) { // Storing a pointer in a long-lived object costs the collector's write barrier.
+            bytes = source;
+        }
         position = offset;
         end = offset + length;
         return this;

@@ -60,6 +60,11 @@ final class Client extends Item {
         return !isGenerated() && floor == 0 && records.size() == 0;
     }
 
+    /** Loads what is this many pointers away, for {@link Prefetcher}. */
+    long touch(int depth) {
+        return depth == 0 ? floor + reviewAt : name.length + records.touch(depth - 1);
+    }
+
     Client copyWithoutCalls() {
         Client copy = new Client(kind(), name);
         copy.floor = floor;

@@ -26,6 +26,7 @@ final class Group implements GroupState {
     private final Dispatcher dispatcher;
     private final HotSampler sampler = new HotSampler();
     private final CallRecord record = new CallRecord();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     Group(int start, int end, Types types, Namespaces namespaces) {
         invariant(0 <= start && start < end && end <= Slots.DIRECTORY + 1, "a group owns some slots", start, end);
@@ -59,6 +60,14 @@ final class Group implements GroupState {
             finish(space, null, call, origin, tag, replies);
         } else {
             replies.send(origin, tag, Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
+        }
+    }
+
+    @Override
+    public void prefetch(CallView[] calls, int count) {
+        Namespace space = namespaces.find(calls[0].namespace());
+        if (space != null) {
+            prefetcher.fetch(space, calls, count);
         }
     }
 

@@ -33,6 +33,9 @@ public interface GroupState {
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
     void apply(CallView call, int origin, long tag, boolean full, Replies replies);
 
+    /** A hint that the first {@code count} of these calls come next. It changes nothing. */
+    default void prefetch(CallView[] calls, int count) {}
+
     /** Runs a call that {@link CallView#isRead() skips the log}. It changes nothing. */
     void read(CallView call, int origin, long tag, Replies replies);
 

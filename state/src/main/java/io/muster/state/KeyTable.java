@@ -32,6 +32,17 @@ final class KeyTable<T extends Item> {
         return segments.get(indexOf(key)).find(key, name, offset, length);
     }
 
+    /** Loads the place where a search for the key starts. */
+    long touch(long key) {
+        return segments.get(indexOf(key)).touch(key);
+    }
+
+    /** The first item with this key, found without looking at any item. */
+    @Nullable
+    Item guess(long key) {
+        return segments.get(indexOf(key)).guess(key);
+    }
+
     void add(long key, T item) {
         int index = indexOf(key);
         long splitKey = segments.get(index).splitKey();

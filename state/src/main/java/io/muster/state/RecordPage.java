@@ -34,6 +34,15 @@ final class RecordPage {
         return cells[(head + index) * CELLS];
     }
 
+    long touch(int depth) {
+        if (depth == 0) {
+            return cells.length + (references == null ? 0 : references.length);
+        }
+        return cells.length == 0
+                ? 0
+                : cells[Math.max(tail - 1, 0) * CELLS] + cells[Math.min(tail * CELLS + VALUE, cells.length - 1)];
+    }
+
     /** The record's index, or the complement of the index that it would get. */
     int indexOf(long sequence) {
         int low = 0;

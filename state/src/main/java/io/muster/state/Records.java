@@ -20,6 +20,10 @@ final class Records {
         return size;
     }
 
+    long touch(int depth) {
+        return depth == 0 ? size : depth == 1 ? newest.size() : newest.touch(depth - 2);
+    }
+
     /** Copies the record out, if there is one. */
     boolean find(long sequence, CallRecord found) {
         RecordPage page = page(pageIndexOf(sequence));

@@ -32,6 +32,21 @@ final class Segment<T extends Item> {
         }
     }
 
+    long touch(long key) {
+        int at = (int) key & (keys.length - 1);
+        return keys[at] + (items[at] == null ? 0 : 1);
+    }
+
+    @Nullable
+    Item guess(long key) {
+        int mask = keys.length - 1;
+        int at = (int) key & mask;
+        while (keys[at] != key && items[at] != null) {
+            at = (at + 1) & mask;
+        }
+        return items[at];
+    }
+
     void add(long key, T item) {
         if (isFull()) {
             rebuild(size + 1);

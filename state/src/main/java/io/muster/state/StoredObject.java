@@ -19,6 +19,11 @@ final class StoredObject extends Item {
         this.live = live;
     }
 
+    /** Loads what is this many pointers away, for {@link Prefetcher}. */
+    long touch(int depth) {
+        return depth == 0 ? weight : name.length + live.touch(depth - 1);
+    }
+
     @Override
     long bytes() {
         return OVERHEAD_BYTES + name.length + live.bytes();

@@ -42,7 +42,7 @@ public final class Group {
 
     private final Services services;
     private final Groups groups;
-    private final Envelopes envelopes = new Envelopes();
+
     /** Nodes to tell of the next change of primary or range. */
     private final IntSet interested = new IntOpenHashSet();
 
@@ -182,7 +182,7 @@ public final class Group {
         noticeLeadership();
         applyCommitted(APPLIED_BYTES_PER_TURN);
         if (primary != null) {
-            primary.serveReads(state());
+            callsServed += primary.serveReads(state(), groups.runs);
             primary.propose();
         }
         replica.flush();
@@ -260,10 +260,7 @@ public final class Group {
         Replies replies = primary == null ? Replies.NONE : services.replies();
         current.advance(in.varint(), in.varint(), replies);
         boolean full = in.bool();
-        int count = 0;
-        for (envelopes.wrap(in.array(), in.position(), in.remaining()); envelopes.next(); count++) {
-            current.apply(envelopes.call(), envelopes.origin(), envelopes.tag(), full, replies);
-        }
+        int count = groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
         callsServed += primary == null ? 0 : count;
     }
 

@@ -35,6 +35,7 @@ public final class Groups {
     private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
 
     final Snapshots snapshots;
+    final CallRuns runs = new CallRuns();
     long digestsCompared;
     long digestMismatches;
 

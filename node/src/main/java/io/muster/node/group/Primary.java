@@ -76,17 +76,17 @@ final class Primary {
     }
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary (R1). */
-    void serveReads(GroupState state) {
+    int serveReads(GroupState state, CallRuns runs) {
+        int served = 0;
         long confirmed = reads.isEmpty() ? 0 : leader.confirmedRound();
         while (!reads.isEmpty()
                 && reads.getFirst().round() <= confirmed
                 && reads.getFirst().index() <= group.appliedIndex()) {
             Reads run = reads.removeFirst();
             readBytes -= run.length();
-            for (envelopes.wrap(run.bytes(), run.offset(), run.length()); envelopes.next(); group.callsServed++) {
-                state.read(envelopes.call(), envelopes.origin(), envelopes.tag(), services.replies());
-            }
+            served += runs.run(state, run.bytes(), run.offset(), run.length(), false, services.replies());
         }
+        return served;
     }
 
     void tick(GroupState state) {

@@ -83,7 +83,11 @@ public final class Envelopes {
     }
 
     public CallView call() {
-        return call.wrap(in.array(), callOffset, in.position() - callOffset);
+        return parseInto(call);
+    }
+
+    public CallView parseInto(CallView view) {
+        return view.wrap(in.array(), callOffset, in.position() - callOffset);
     }
 
     public void copyTo(ByteWriter out) {

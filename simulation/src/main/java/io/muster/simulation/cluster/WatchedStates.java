@@ -75,6 +75,11 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
+        public void prefetch(CallView[] calls, int count) {
+            state.prefetch(calls, count);
+        }
+
+        @Override
         public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
             boolean answered = state.answerRetry(call, origin, tag, replies);
             if (answered) {
