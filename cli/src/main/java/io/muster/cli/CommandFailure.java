@@ -3,6 +3,7 @@ package io.muster.cli;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
+import java.util.Locale;
 
 /** Ends a command with one line on stderr and an exit status. */
 public final class CommandFailure extends RuntimeException {
@@ -35,7 +36,10 @@ public final class CommandFailure extends RuntimeException {
 
     static CommandFailure of(MusterException failure) {
         boolean answered = failure instanceof DidNotHappenException && failure.status() != Status.NOT_SENT;
-        return new CommandFailure(answered ? REFUSED : NO_ANSWER, String.valueOf(failure.getMessage()));
+        String kind = failure.status().name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        return answered
+                ? refused(failure.getMessage() + " (" + kind + ")")
+                : noAnswer(String.valueOf(failure.getMessage()));
     }
 
     public int exitStatus() {

@@ -82,6 +82,10 @@ final class Listener extends ChannelInboundHandlerAdapter {
         bind();
     }
 
+    void close() {
+        thread.stop();
+    }
+
     private StartFailure cannotListen(Throwable cause) {
         return new StartFailure("cannot listen on " + address + ": " + cause.getMessage());
     }

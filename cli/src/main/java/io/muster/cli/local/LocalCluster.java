@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -73,7 +74,8 @@ public final class LocalCluster implements AutoCloseable {
         cluster.found();
         try {
             cluster.startAll();
-            cluster.awaitHealthy();
+            cluster.await(
+                    "start to serve", cluster.nodes(), view -> view.health().isHealthy());
         } catch (IOException | RuntimeException e) {
             cluster.close();
             throw e;
@@ -153,13 +155,12 @@ public final class LocalCluster implements AutoCloseable {
             save(grown.layout);
         }
         start(added);
-        for (NodeProcess node : added) {
-            client().addresses(node.address())
-                    .pinned()
-                    .deadline(SERVING_LIMIT)
-                    .connect()
-                    .close();
-        }
+        await(
+                "take in the new nodes",
+                added,
+                view -> added.stream()
+                        .map(node -> view.map().memberAt(node.address()))
+                        .allMatch(member -> member != null && view.statuses().containsKey(member.id())));
     }
 
     /** Asks the nodes how they are, and for instance who is an object's primary. */
@@ -169,15 +170,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every group has a primary and all its replicas have caught up, and no move is left to make. */
     public void awaitHealthy() {
-        if (!Patience.await(
-                SERVING_LIMIT,
-                POLL,
-                () -> survey().tryTake()
-                        .filter(view -> view.health().isHealthy())
-                        .isPresent())) {
-            throw CommandFailure.noAnswer("the cluster is still not healthy: "
-                    + view().health().problems() + "; see the logs in " + directory);
-        }
+        await("become healthy", List.of(), view -> view.health().isHealthy());
     }
 
     /** Stops every node with SIGTERM, and waits until they have gone. */
@@ -220,6 +213,22 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
+    /** Gives up at once if one of the starting nodes exits. */
+    private void await(String goal, List<NodeProcess> starting, Predicate<ClusterView> reached) {
+        boolean inTime = Patience.await(SERVING_LIMIT, POLL, () -> {
+            for (NodeProcess node : starting) {
+                if (!node.isRunning()) {
+                    throw node.failure();
+                }
+            }
+            return survey().tryTake().filter(reached).isPresent();
+        });
+        if (!inTime) {
+            throw CommandFailure.noAnswer("the cluster did not " + goal + " in time: "
+                    + view().health().problems() + "; see the logs in " + directory);
+        }
+    }
+
     private Survey survey() {
         return new Survey(addresses(), this::client, Survey.USUAL_TIMEOUT);
     }
@@ -258,9 +267,7 @@ public final class LocalCluster implements AutoCloseable {
                 }
             }
         }
-        for (Map.Entry<NodeProcess, Process> each : launched.entrySet()) {
-            each.getKey().awaitListening(each.getValue());
-        }
+        launched.forEach(NodeProcess::awaitListening);
     }
 
     private void save(Layout changed) throws IOException {

@@ -143,15 +143,22 @@ public final class NodeProcess {
     }
 
     /** A node that was drained out of the cluster exits with status 0, which is no failure. */
-    void awaitListening(Process process) throws IOException {
+    void awaitListening(Process process) {
         if (!Patience.await(START_LIMIT, POLL, () -> !process.isAlive() || isListening())) {
             throw CommandFailure.noAnswer("node " + index + " is still not listening; see " + log());
         }
         if (!process.isAlive() && process.exitValue() != 0) {
-            try (Stream<String> lines = Files.lines(log(), StandardCharsets.ISO_8859_1)) {
-                String last = lines.reduce("", (_, next) -> next).replaceFirst("^muster: ", "");
-                throw CommandFailure.refused("node " + index + " did not start: " + last + " (see " + log() + ")");
-            }
+            throw failure();
+        }
+    }
+
+    /** Why the node has exited, by the last line of its log. */
+    CommandFailure failure() {
+        try (Stream<String> lines = Files.lines(log(), StandardCharsets.ISO_8859_1)) {
+            String last = lines.reduce("", (_, next) -> next).replaceFirst("^muster: ", "");
+            return CommandFailure.refused("node " + index + " did not start: " + last + " (see " + log() + ")");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

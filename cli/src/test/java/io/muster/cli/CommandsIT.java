@@ -1,0 +1,162 @@
+package io.muster.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.muster.cli.local.LocalCluster;
+import io.muster.client.Muster;
+import io.muster.protocol.Limits;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that use a cluster without changing its shape. */
+@Timeout(180)
+class CommandsIT {
+    @TempDir
+    static Path scratch;
+
+    private static LocalCluster cluster;
+    private static Shell shell;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = LocalCluster.create(scratch.resolve("cluster"), 3);
+        shell = new Shell(scratch).with("MUSTER_CLUSTER", cluster.node(1).address());
+    }
+
+    @AfterAll
+    static void deleteCluster() throws Exception {
+        cluster.delete();
+    }
+
+    @Test
+    void callsPrintTheBareResult() throws Exception {
+        assertThat(shell.run("call counter trees add -3").succeeds()).isEqualTo("-3");
+        shell.run("call map stats merge 7 -1,2,3").succeeds();
+        shell.run("call map stats merge-all {\"7\":[2,2,2]}").succeeds();
+        assertThat(shell.run("call map stats get 7").succeeds()).isEqualTo("1,4,5");
+        assertThat(shell.run("call map stats all --json").succeeds()).isEqualTo("{\"result\":{\"7\":[1,4,5]}}");
+    }
+
+    @Test
+    void b4_aMissedDeadlineExitsWith3AndItsArrivalStillCounts() throws Exception {
+        shell.run("call barrier step await --parties 2 --timeout 3s").fails(3, "unknown");
+        assertThat(shell.run("call barrier step await --parties 2").succeeds()).isEqualTo("0");
+        shell.run("call barrier step await --parties 2 --wait-limit 100ms").fails(1, "limit");
+        shell.run("call barrier step await --parties 3").fails(1, "2 parties");
+    }
+
+    @Test
+    void e3_aNamedCallRunsOnceAndItsNumberCannotBeReused() throws Exception {
+        assertThat(shell.run("call counter once add 1 --client ada --seq 1").succeeds())
+                .isEqualTo("1");
+        assertThat(shell.run("call counter once add 1 --client ada --seq 1").succeeds())
+                .isEqualTo("1");
+        shell.run("call counter once add 2 --client ada --seq 1").fails(1, "different call");
+        assertThat(shell.run("call counter once get").succeeds()).isEqualTo("1");
+    }
+
+    @Test
+    void b6_aTokenDoesNotReachALaterNamespaceOfTheSameName() throws Exception {
+        String token = shell.run("namespace create night").succeeds();
+        assertThat(shell.run("call counter n add 5 --namespace night").succeeds())
+                .isEqualTo("5");
+        assertThat(shell.run("namespace list").succeeds()).contains(token);
+        shell.run("namespace drop night").succeeds();
+        shell.run("namespace create night").succeeds();
+        shell.run("call counter n add 1 --namespace", token).fails(1, "namespace");
+        assertThat(shell.run("call counter n get --namespace night").succeeds()).isEqualTo("0");
+    }
+
+    @Test
+    void badCallsSayWhyAndChangeNothing() throws Exception {
+        Path huge = Files.write(scratch.resolve("huge"), new byte[Limits.MAX_PAYLOAD_BYTES + 1]);
+        try (Muster muster = cluster.client().connect()) {
+            muster.call("counter", "top", "set", Long.MAX_VALUE);
+            muster.call("map", "pairs", "merge", "k", new long[] {1, 2});
+
+            shell.run("call map top size").fails(1, "is a counter");
+            shell.run("call counter top frob").fails(1, "no method");
+            shell.run("call counter top add 1").fails(1, "overflow");
+            shell.run("call map pairs merge k 1,2,3").fails(1, "3 longs", "2 longs");
+            shell.run("call map pairs put k --file", huge).fails(1, "over the limit");
+
+            assertThat(muster.call("counter", "top", "get")).isEqualTo(Long.MAX_VALUE);
+            assertThat(muster.call("map", "pairs", "get", "k")).isEqualTo(new long[] {1, 2});
+        }
+    }
+
+    @Test
+    void wrongUsageExitsWith2AndSilenceWith3() throws Exception {
+        shell.run("call counter c add 1 --client ada").fails(2, "--seq");
+        shell.run("call counter c add 1 --nonsense").fails(2, "--nonsense");
+        shell.run("status --cluster nowhere").fails(2, "HOST:PORT");
+        shell.run("force-recovery 0").fails(2, "--accept-data-loss");
+        String closed = "127.0.0.1:" + LocalCluster.freePorts();
+        shell.run("call counter c get --timeout 300ms --cluster", closed).fails(3, closed);
+        shell.run("status --cluster", closed).fails(3, closed);
+    }
+
+    @Test
+    void statusAndWhereDescribeTheCluster() throws Exception {
+        JsonNode status = shell.run("status --json --wait 60s").json();
+        assertThat(status.get("healthy").asBoolean()).isTrue();
+        assertThat(status.get("nodes").findValuesAsText("address")).isEqualTo(cluster.addresses());
+        assertThat(status.get("nodes")).allSatisfy(node -> {
+            assertThat(node.get("replicas").asInt())
+                    .isEqualTo(status.get("groups").asInt());
+            assertThat(node.get("primaries").asInt()).isPositive();
+            assertThat(node.get("resp").asText())
+                    .startsWith("127.0.0.1:")
+                    .isNotEqualTo(node.get("http").asText());
+        });
+
+        JsonNode where = shell.run("where {tag}a --json").json();
+        assertThat(where.get("replicas")).hasSize(3).contains(where.get("primary"));
+        assertThat(where.get("group").asInt())
+                .isEqualTo(cluster.view().locate("b{tag}").group());
+        shell.run("drain 0").fails(1, "not safe");
+    }
+
+    @Test
+    void aNodeRefusesATakenPortATakenFolderAndAnotherClustersFolder() throws Exception {
+        String taken = cluster.node(0).address();
+        String free = "127.0.0.1:" + LocalCluster.freePorts();
+        Path other = scratch.resolve("other");
+        shell.run("init --cluster-id other --members", free, "--address", free, "--data", other)
+                .succeeds();
+
+        shell.run("node --listen", taken, "--data", other).fails(1, taken, "in use");
+        shell.run("node --listen", free, "--data", cluster.node(0).data()).fails(1, "in use by another process");
+        shell.run("node --listen", free, "--data", other, "--cluster-id", cluster.clusterId())
+                .fails(1, "another cluster");
+        shell.run("init --cluster-id again --members", free, "--address", free, "--data", other)
+                .fails(1, "already belongs");
+        shell.run("node --cluster-id other --listen", free, "--join", taken, "--data", scratch.resolve("blank"))
+                .fails(1, "belongs to cluster " + cluster.clusterId());
+        shell.run("local start --port", taken.substring(taken.indexOf(':') + 1), "--dir", scratch.resolve("second"))
+                .fails(1, "in use");
+        assertThat(cluster.view().map().members()).hasSize(3);
+    }
+
+    @Test
+    void d5_aBlankNodeNeverFoundsAClusterAndFlagsBeatTheEnvironmentWhichBeatsTheFile() throws Exception {
+        String settings = "listen=127.0.0.1:" + LocalCluster.freePorts() + "\ndata=" + scratch.resolve("from-file");
+        Path file = Files.writeString(scratch.resolve("node.properties"), settings, UTF_8);
+        Shell withVariable =
+                shell.with("MUSTER_DATA", scratch.resolve("from-variable").toString());
+
+        shell.run("node --config", file).fails(1, "from-file belongs to no cluster");
+        withVariable.run("node --config", file).fails(1, "from-variable belongs to no cluster");
+        withVariable
+                .run("node --config", file, "--data", scratch.resolve("from-flag"))
+                .fails(1, "from-flag belongs");
+        shell.run("node --config", Files.writeString(file, "lisen=x")).fails(2, "unknown setting 'lisen'");
+    }
+}

@@ -1,0 +1,162 @@
+package io.muster.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.client.Muster;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients that send nonsense, stall or never read, against a node with little memory. Others must not notice. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UnrulyClientsIT {
+    @TempDir
+    static Path scratch;
+
+    private static LocalCluster cluster;
+    private static Muster bystander;
+    private static long calls;
+
+    private final List<Socket> sockets = new ArrayList<>();
+
+    @BeforeAll
+    static void startNode() throws Exception {
+        Path folder = scratch.resolve("cluster");
+        new Shell(scratch)
+                .with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx512m")
+                .run("local start --nodes 1 --port", LocalCluster.freePorts(), "--dir", folder)
+                .succeeds();
+        cluster = LocalCluster.open(folder);
+        bystander = cluster.client().deadline(Duration.ofMinutes(2)).connect();
+    }
+
+    @AfterEach
+    void othersAreUndisturbed() throws IOException {
+        assertThat(bystander.call("counter", "calls", "add", 1)).isEqualTo(++calls);
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+    }
+
+    @AfterAll
+    static void deleteCluster() throws IOException {
+        bystander.close();
+        cluster.delete();
+    }
+
+    @Test
+    void otherProtocolsAreToldWhatThisPortIs() throws IOException {
+        byte[] falsePeer =
+                new ByteWriter().i32(3).u8(Frames.PEER_HELLO).u8(0).u8(0).toArray();
+        for (byte[] bytes : List.of("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8), new byte[8], falsePeer)) {
+            Socket socket = connect();
+            socket.getOutputStream().write(bytes);
+            assertThat(readFrame(socket)).startsWith(Frames.GOODBYE, Status.MALFORMED.code());
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aConnectionThatSaysNothingIsClosed() throws IOException {
+        assertThat(connect().getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void o2_aFrameOverTheLimitIsRefusedFromItsLengthAlone() throws IOException {
+        Socket socket = greeted();
+        socket.getOutputStream()
+                .write(new ByteWriter().i32(Limits.MAX_FRAME_BYTES + 1).toArray());
+        assertThat(readFrame(socket)).startsWith(Frames.GOODBYE, Status.TOO_LARGE.code());
+    }
+
+    @Test
+    void o2_theLargestCallGetsThroughBesideHalfSentOnes() throws IOException {
+        for (int i = 0; i < 8; i++) {
+            greeted()
+                    .getOutputStream()
+                    .write(new ByteWriter()
+                            .i32(Limits.MAX_FRAME_BYTES)
+                            .u8(Frames.CALL)
+                            .toArray());
+        }
+        byte[] value = new byte[16 << 20];
+        new Random(1).nextBytes(value);
+        bystander.call("value", "large", "set", (Object) value);
+        assertThat(Arrays.mismatch((byte[]) bystander.read("value", "large", "get"), value))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void halfSentFramesCannotFillTheHeap() throws IOException {
+        for (int i = 0; i < 100; i++) {
+            greeted()
+                    .getOutputStream()
+                    .write(new ByteWriter()
+                            .i32(Limits.MAX_FRAME_BYTES)
+                            .u8(Frames.CALL)
+                            .toArray());
+        }
+        assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void s3_clientsThatNeverReadAreClosed() throws IOException {
+        bystander.call("value", "big", "set", (Object) new byte[256 << 10]);
+        ByteWriter read = new ByteWriter();
+        int begun = Frames.begin(read, Frames.CALL);
+        CallHeader.unrecorded(read.varint(1), 0, CallHeader.DEFAULT_NAMESPACE);
+        Operation.begin(read, "value", "big", "get").endSection(begun);
+        List<Socket> deaf = List.of(greeted(), greeted(), greeted());
+
+        for (Socket socket : deaf) {
+            assertThatIOException().isThrownBy(() -> {
+                while (true) {
+                    socket.getOutputStream().write(read.toArray());
+                }
+            });
+        }
+    }
+
+    private Socket connect() throws IOException {
+        Address address = Address.parse(cluster.node(0).address());
+        sockets.add(new Socket(address.host(), address.port()));
+        return sockets.getLast();
+    }
+
+    private Socket greeted() throws IOException {
+        ByteWriter hello = new ByteWriter();
+        int begun = Frames.begin(hello, Frames.HELLO);
+        hello.i32(Frames.MAGIC).varint(Frames.VERSION).text("").endSection(begun);
+        Socket socket = connect();
+        socket.getOutputStream().write(hello.toArray());
+        assertThat(readFrame(socket)).startsWith(Frames.WELCOME);
+        return socket;
+    }
+
+    private static byte[] readFrame(Socket socket) throws IOException {
+        return socket.getInputStream()
+                .readNBytes(new ByteReader(socket.getInputStream().readNBytes(4)).i32());
+    }
+}

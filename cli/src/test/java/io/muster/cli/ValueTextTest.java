@@ -1,0 +1,56 @@
+package io.muster.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ValueTextTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+                    -7                  | Long
+                    0.5                 | Double
+                    1,-2,3              | long[]
+                    1.0,2.5             | double[]
+                    true                | Boolean
+                    root                | String
+                    a,b                 | String
+                    1,x                 | String
+                    base64:AAEC         | byte[]
+                    sparse:9:1=5,7=-2   | SparseLongs
+                    sparse:9:1=0.5      | SparseDoubles
+                    sparse:9            | SparseLongs
+                    {"a":[1,2],"b":"c"} | LinkedHashMap
+                    """)
+    void aValueIsPrintedAsItIsTyped(String text, String type) {
+        Object value = ValueText.parse(text);
+        assertThat(value.getClass().getSimpleName()).isEqualTo(type);
+        assertThat(ValueText.format(value)).isEqualTo(text);
+    }
+
+    @Test
+    void jsonGivesWhatTheBareFormsCannot() {
+        assertThat(ValueText.parse("\"7\"")).isEqualTo("7");
+        assertThat(ValueText.parse("[7]")).isEqualTo(new long[] {7});
+        assertThat(ValueText.parse("null")).isNull();
+        assertThat(((Map<?, ?>) ValueText.parse("{\"a\": [1, 2.5]}")).get("a")).isEqualTo(new double[] {1, 2.5});
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"9223372036854775808", "1,9223372036854775808", "{\"a\":", "[1] 2", "base64:!", "sparse:2:5=1"})
+    void aBrokenFormIsRefusedInsteadOfBeingTakenForText(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> ValueText.parse(text));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250ms,PT0.25S", "5s,PT5S", "1.5,PT1.5S", "10m,PT10M", "2d,PT48H"})
+    void durationsHaveUnits(String text, Duration expected) {
+        assertThat(Durations.parse(text)).isEqualTo(expected);
+    }
+}

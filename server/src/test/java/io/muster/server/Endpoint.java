@@ -1,0 +1,139 @@
+package io.muster.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.node.relay.Home;
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.server.client.ClientMemory;
+import io.muster.server.client.RelayHost;
+import io.muster.server.net.Address;
+import io.muster.server.net.EventThread;
+import io.muster.server.net.Transport;
+import io.muster.server.peer.PeerNetwork;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A node's port, threads and links, with queues in place of the node. */
+final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
+    static final int DESCRIPTORS = 40;
+
+    final Address address = freeAddress();
+    final BlockingQueue<byte[]> packets = new LinkedBlockingQueue<>();
+    final BlockingQueue<Integer> brokenLinks = new LinkedBlockingQueue<>();
+    final Descriptors descriptors = new Descriptors(DESCRIPTORS);
+    final EventThread nodeThread;
+
+    private final String clusterId;
+    private final int id;
+    private final PeerNetwork network;
+    private final EventThread relayThread;
+    private final Listener listener;
+
+    Endpoint(String clusterId, int id, PeerNetwork.Bounds bounds, Transport transport) {
+        this.clusterId = clusterId;
+        this.id = id;
+        nodeThread = new EventThread("node", transport);
+        relayThread = new EventThread("relay", transport);
+        network = new PeerNetwork(new PeerNetwork.Identity(clusterId, id, address), bounds, nodeThread, transport);
+        network.deliverTo(this);
+        Relay relay = new Relay(this, 0, new int[] {0}, 1 << 20, 1000, new SplittableRandom(1));
+        RelayHost host = new RelayHost(relay, relayThread, new ClientMemory(0), _ -> Role.CLIENT);
+        relayThread.afterEachBatch(host::turn);
+        nodeThread.start();
+        relayThread.start();
+        listener = new Listener(address, transport, descriptors);
+        listener.serve(List.of(host), network);
+    }
+
+    static Address freeAddress() {
+        try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return new Address(probe.getInetAddress().getHostAddress(), probe.getLocalPort());
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    void send(Endpoint to, byte... packet) {
+        send(to.id, to.address, packet);
+    }
+
+    void send(int peer, Address mapped, byte... packet) {
+        nodeThread.execute(
+                () -> network.send(peer, mapped == null ? null : mapped.toString(), Lane.DATA, packet, packet.length));
+    }
+
+    byte[] nextPacket() throws InterruptedException {
+        byte[] packet = packets.poll(20, SECONDS);
+        assertThat(packet).as("the next packet at node %d", id).isNotNull();
+        return packet;
+    }
+
+    int acceptedConnections() {
+        return new Descriptors(DESCRIPTORS).accepted().availablePermits()
+                - descriptors.accepted().availablePermits();
+    }
+
+    @Override
+    public void close() {
+        listener.close();
+        relayThread.stop();
+        nodeThread.stop();
+    }
+
+    @Override
+    public void receive(int peer, byte[] packet) {
+        packets.add(packet);
+    }
+
+    @Override
+    public void linkClosed(int peer) {
+        brokenLinks.add(peer);
+    }
+
+    @Override
+    public int node() {
+        return id;
+    }
+
+    @Override
+    public String clusterId() {
+        return clusterId;
+    }
+
+    @Override
+    public long nowMillis() {
+        return 0;
+    }
+
+    @Override
+    public long clusterTime() {
+        return 0;
+    }
+
+    @Override
+    public boolean isServing() {
+        return true;
+    }
+
+    @Override
+    public List<String> addresses() {
+        return List.of();
+    }
+
+    @Override
+    public void forward(byte[] sections) {}
+
+    @Override
+    public void checkRoutes(int[] slowGroups) {}
+
+    @Override
+    public void callNode(byte[] call, Role role, int origin, long tag) {}
+}

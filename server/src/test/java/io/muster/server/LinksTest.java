@@ -1,0 +1,192 @@
+package io.muster.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
+import io.muster.server.net.Transport;
+import io.muster.server.peer.PeerNetwork.Bounds;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+@ParameterizedClass
+@ValueSource(strings = {"best", "nio"})
+class LinksTest {
+    private static final Bounds ROOMY = new Bounds(256 << 20, 60_000);
+
+    @Parameter
+    String transport;
+
+    private final List<AutoCloseable> opened = new ArrayList<>();
+
+    @AfterEach
+    void closeAll() throws Exception {
+        for (AutoCloseable each : opened) {
+            each.close();
+        }
+        opened.clear();
+    }
+
+    @Test
+    void anAnswerTakesTheSameConnectionAndNeedsNoAddress() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        ada.send(bob, (byte) 1);
+        assertThat(bob.nextPacket()).containsExactly(1);
+        bob.send(0, null, (byte) 2);
+        assertThat(ada.nextPacket()).containsExactly(2);
+        assertThat(ada.acceptedConnections()).isZero();
+    }
+
+    @Test
+    void simultaneousDialsLoseNothingAndLeaveOneConnection() throws Exception {
+        for (int round = 0; round < 30; round++) {
+            Endpoint ada = node(0, ROOMY);
+            Endpoint bob = node(1, ROOMY);
+            for (byte i = 0; i < 20; i++) {
+                (round % 2 == 0 ? ada : bob).send(round % 2 == 0 ? bob : ada, i);
+                (round % 2 == 0 ? bob : ada).send(round % 2 == 0 ? ada : bob, i);
+            }
+            for (byte i = 0; i < 20; i++) {
+                assertThat(ada.nextPacket()).containsExactly(i);
+                assertThat(bob.nextPacket()).containsExactly(i);
+            }
+            awaitConnections(1, ada, bob);
+            assertThat(ada.brokenLinks).isEmpty();
+            assertThat(bob.brokenLinks).isEmpty();
+            closeAll();
+        }
+    }
+
+    @Test
+    void o2_theLargestPacketArrivesWhole() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        byte[] packet = new byte[40 << 20];
+        new Random(1).nextBytes(packet);
+        ada.send(bob, packet);
+        assertThat(Arrays.mismatch(bob.nextPacket(), packet)).isEqualTo(-1);
+    }
+
+    @Test
+    void aPeersDeathIsReportedWithoutAnotherSend() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        ada.send(bob, (byte) 1);
+        bob.nextPacket();
+        opened.remove(bob);
+        bob.close();
+        assertThat(ada.brokenLinks.poll(20, SECONDS)).isEqualTo(1);
+    }
+
+    @Test
+    void o3_aPeerThatStopsReadingBreaksItsLinkInsteadOfFillingMemory() throws Exception {
+        Endpoint ada = node(0, new Bounds(4 << 20, 60_000));
+        Endpoint bob = node(1, ROOMY);
+        ada.send(bob, (byte) 1);
+        bob.nextPacket();
+        CompletableFuture<Void> thaw = new CompletableFuture<>();
+        bob.nodeThread.execute(thaw::join);
+        byte[] packet = new byte[1 << 20];
+        for (int i = 0; i < 64; i++) {
+            ada.send(bob, packet);
+        }
+        Integer broken = ada.brokenLinks.poll(20, SECONDS);
+        thaw.complete(null);
+        assertThat(broken).isEqualTo(1);
+    }
+
+    @Test
+    void anIdleLinkClosesQuietlyAndOpensAgainAtTheAnnouncedAddress() throws Exception {
+        Endpoint ada = node(0, new Bounds(1 << 20, 300));
+        Endpoint bob = node(1, ROOMY);
+        ada.send(bob, (byte) 1);
+        bob.nextPacket();
+        awaitConnections(0, ada, bob);
+
+        bob.send(0, Endpoint.freeAddress(), (byte) 2);
+        assertThat(ada.nextPacket()).containsExactly(2);
+        assertThat(ada.brokenLinks).isEmpty();
+        assertThat(bob.brokenLinks).isEmpty();
+    }
+
+    @Test
+    void anotherClusterOrAnotherNodeAtTheAddressGetsNoPacket() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint stranger = open(new Endpoint("other", 1, ROOMY, transport()));
+        Endpoint cyd = node(2, ROOMY);
+        for (Endpoint wrong : List.of(stranger, cyd)) {
+            ada.send(1, wrong.address, (byte) 1);
+            assertThat(ada.brokenLinks.poll(20, SECONDS)).isEqualTo(1);
+            assertThat(wrong.packets).isEmpty();
+        }
+    }
+
+    @Test
+    void o5_clientsPastTheLimitAreToldSoAndPeersStillGetIn() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Socket first = null;
+        for (int i = 0; i < ada.descriptors.maxClients(); i++) {
+            Socket client = connect(ada);
+            first = first == null ? client : first;
+            assertThat(answerToHello(client)[0]).isEqualTo((byte) Frames.WELCOME);
+        }
+        assertThat(answerToHello(connect(ada))).startsWith(Frames.GOODBYE, Status.NOT_SENT.code());
+
+        node(1, ROOMY).send(ada, (byte) 1);
+        assertThat(ada.nextPacket()).containsExactly(1);
+
+        first.close();
+        while (ada.descriptors.clients().availablePermits() == 0) {
+            Thread.sleep(5);
+        }
+        assertThat(answerToHello(connect(ada))[0]).isEqualTo((byte) Frames.WELCOME);
+    }
+
+    private static byte[] answerToHello(Socket client) throws IOException {
+        ByteWriter hello = new ByteWriter();
+        int begun = Frames.begin(hello, Frames.HELLO);
+        hello.i32(Frames.MAGIC).varint(Frames.VERSION).text("").endSection(begun);
+        client.getOutputStream().write(hello.toArray());
+        return client.getInputStream()
+                .readNBytes(new ByteReader(client.getInputStream().readNBytes(4)).i32());
+    }
+
+    private static void awaitConnections(int count, Endpoint one, Endpoint other) throws InterruptedException {
+        while (one.acceptedConnections() + other.acceptedConnections() != count) {
+            Thread.sleep(5);
+        }
+    }
+
+    private Socket connect(Endpoint node) throws IOException {
+        return open(new Socket(node.address.host(), node.address.port()));
+    }
+
+    private Endpoint node(int id, Bounds bounds) {
+        return open(new Endpoint("test", id, bounds, transport()));
+    }
+
+    private Transport transport() {
+        return transport.equals("nio") ? Transport.nio() : Transport.best();
+    }
+
+    private <T extends AutoCloseable> T open(T resource) {
+        opened.add(resource);
+        return resource;
+    }
+}
