@@ -1,0 +1,37 @@
+"""The client of Muster, a replicated store of live objects whose calls run exactly once.
+
+with muster.Client("10.0.0.1:7400,10.0.0.2:7400") as client:
+    tree = client.counter("trees").get_and_add(1)
+    client.map("stats").merge("root", histogram)
+    client.barrier("step", 6000).wait()
+"""
+
+from ._client import AsyncClient, Client
+from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from ._handle import Asyncio, Blocking
+from ._namespaces import Namespace, Namespaces
+from ._objects import Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
+from ._wire.vectors import Sparse
+
+__all__ = [
+    "AsyncClient",
+    "Asyncio",
+    "Barrier",
+    "Blocking",
+    "Client",
+    "Counter",
+    "DidNotHappenError",
+    "Latch",
+    "Map",
+    "MusterError",
+    "Namespace",
+    "Namespaces",
+    "Object",
+    "OutcomeUnknownError",
+    "Page",
+    "Queue",
+    "Semaphore",
+    "Sparse",
+    "Status",
+    "Value",
+]

@@ -1,0 +1,230 @@
+"""The blocking and asyncio clients, and their settings."""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any, Callable, Literal
+
+from ._engine.engine import NAMESPACES, Engine
+from ._engine.request import Options, Request
+from ._engine.settings import Nodes, Settings, host_and_port
+from ._handle import Asyncio, Blocking, Form, Handle, Session, checked_deadline, remote, with_wait_limit
+from ._namespaces import Namespace, Namespaces
+from ._objects import Barrier, Counter, Latch, Map, Object, Queue, Semaphore, Value
+from ._wire import frames, primitives
+
+if TYPE_CHECKING:
+    import ssl
+
+    from typing_extensions import Self
+
+    from ._net.driver import Driver
+
+
+class BaseClient(Handle[Form]):
+    def __init__(
+        self,
+        cluster: str | Sequence[str] | None = None,
+        *,
+        name: str | None = None,
+        namespace: Namespace | str | None = None,
+        deadline: float = 30.0,
+        token: str | None = None,
+        tls: ssl.SSLContext | str | os.PathLike[str] | None = None,
+        nodes: Nodes = "any",
+        vectors: Literal["auto", "numpy", "array"] = "auto",
+    ) -> None:
+        """Makes a client that connects when it is first used.
+
+        Args:
+            cluster: Any live nodes, as HOST:PORT[,HOST:PORT...]. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.
+            name: Makes a named client: a rerun under this name that makes the same calls gets the original results.
+            namespace: Give workers its token: a bare name means whichever generation has it now.
+            deadline: How many seconds a call that is not a wait may go unanswered.
+            token: The auth token. Default: MUSTER_TOKEN.
+            tls: A PEM file of the certificates to trust, or a context. Default: the file MUSTER_TLS_CA, or no TLS.
+            nodes: Whether the client spreads to "any" node, goes to others only when those given fail, or never does.
+            vectors: What vectors come back as. "auto" is NumPy arrays if NumPy has been imported, or else array.array.
+        """
+        token = os.environ.get("MUSTER_TOKEN", "") if token is None else token
+        if len(token.encode()) > frames.MAX_TOKEN_BYTES:
+            raise ValueError(f"an auth token can have {frames.MAX_TOKEN_BYTES} bytes at most")
+        if nodes not in ("any", "prefer-given", "only-given"):
+            raise ValueError(f"nodes must be 'any', 'prefer-given' or 'only-given', not {nodes!r}")
+        settings = Settings(
+            _addresses(cluster), nodes, token, name, checked_deadline(deadline), _numpy(vectors), *_scope(namespace)
+        )
+        context = _tls_context((os.environ.get("MUSTER_TLS_CA") or None) if tls is None else tls)
+        super().__init__(Session(self._driver_class()(Engine(settings), context)), Options())
+
+    def counter(self, name: str) -> Counter[Form]:
+        return Counter(self, "counter", name)
+
+    def map(self, name: str) -> Map[Form]:
+        return Map(self, "map", name)
+
+    def latch(self, name: str) -> Latch[Form]:
+        return Latch(self, "latch", name)
+
+    def barrier(self, name: str, parties: int) -> Barrier[Form]:
+        return Barrier(self, name, parties)
+
+    def value(self, name: str) -> Value[Form]:
+        return Value(self, "value", name)
+
+    def queue(self, name: str) -> Queue[Form]:
+        return Queue(self, "queue", name)
+
+    def semaphore(self, name: str) -> Semaphore[Form]:
+        return Semaphore(self, "semaphore", name)
+
+    def object(self, type: str, name: str) -> Object[Form]:
+        """A handle on an object of any type, whose methods are called by name."""
+        return Object(self, type, name)
+
+    @property
+    def namespaces(self) -> Namespaces[Form]:
+        return Namespaces(self, *NAMESPACES)
+
+    @property
+    def cluster_id(self) -> str | None:
+        """The id of the cluster that this client is bound to, once it knows one."""
+        return self._session.driver().engine.home.cluster_id
+
+    @property
+    def node(self) -> str | None:
+        """The address of the node that this client is connected to just now."""
+        channel = self._session.driver().engine.home.current
+        return None if channel is None else channel.address
+
+    @remote
+    def ready(self) -> Request[None]:
+        """Connects if need be, and returns once the client has a node and has found its namespace."""
+        return Request("ready", self._options)
+
+    @remote
+    def checkpoint(self, state: bytes) -> Request[None]:
+        """Saves a named client's small state with its place in the program, which frees its earlier results.
+
+        All earlier calls must have finished, and a rerun that gets here must save the same bytes.
+        """
+        return Request("checkpoint", self._options._replace(step=None, sequence=0), memoryview(state).tobytes())
+
+    @remote
+    def resume(self) -> Request[bytes | None]:
+        """Returns the state of a named client's last checkpoint, or None, and numbers further calls from there.
+
+        The program must carry on from just after the `checkpoint` call that saved it.
+        """
+        request: Request[bytes | None] = Request("resume", self._options)
+        return request.then(lambda saved: saved and saved[1])
+
+    def step(self, key: str) -> Self:
+        """A view of this named client for one call, which is known by `key` and not by its place in the program."""
+        return self._view(self._options._replace(step=primitives.name("a step key", key), sequence=0))
+
+    def with_sequence(self, sequence: int) -> Self:
+        """A view of this named client for one call, which has this number and leaves its own numbering alone."""
+        if not isinstance(sequence, int) or not 0 < sequence < 1 << 63:
+            raise ValueError(f"a sequence number is an int from 1 that fits in 63 bits, not {sequence!r}")
+        return self._view(self._options._replace(step=None, sequence=sequence))
+
+    def with_deadline(self, seconds: float) -> Self:
+        """A view of this client whose calls, waits too, stop waiting for an answer after this long."""
+        return self._view(self._options._replace(deadline=checked_deadline(seconds)))
+
+    def with_wait_limit(self, seconds: float) -> Self:
+        """A view of this client whose waits are withdrawn by the cluster after this long."""
+        return self._view(with_wait_limit(self._options, seconds))
+
+    def close(self) -> None:
+        """Closes the client and all its views. Calls without an answer fail; arrivals that were made still count."""
+        self._session.driver().close()
+
+    def _view(self, options: Options) -> Self:
+        view = type(self).__new__(type(self))
+        Handle.__init__(view, self._session, options)
+        return view
+
+    @staticmethod
+    def _driver_class() -> type[Driver]:
+        raise NotImplementedError
+
+
+class Client(BaseClient[Blocking]):
+    """A client whose calls block. It is thread-safe, holds one connection, and retries and reconnects by itself."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    @staticmethod
+    def _driver_class() -> type[Driver]:
+        from ._net.blocking import BlockingDriver
+
+        return BlockingDriver
+
+
+class AsyncClient(BaseClient[Asyncio]):
+    """A client whose calls are coroutines. Any number of tasks share its one connection."""
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    @staticmethod
+    def _driver_class() -> type[Driver]:
+        from ._net.evented import AsyncioDriver
+
+        return AsyncioDriver
+
+
+def _addresses(cluster: str | Sequence[str] | None) -> tuple[str, ...]:
+    if cluster is None:
+        cluster = os.environ.get("MUSTER_CLUSTER") or "127.0.0.1:7400"
+    listed = cluster.split(",") if isinstance(cluster, str) else cluster
+    addresses = tuple(dict.fromkeys(address.strip() for address in listed))
+    if not addresses:
+        raise ValueError("a client needs the address of at least one node")
+    for address in addresses:
+        host_and_port(address)
+    return addresses
+
+
+def _scope(namespace: Namespace | str | None) -> tuple[str | None, str | None, int | None]:
+    """The cluster's id, the namespace's name and its generation, as far as they are known."""
+    if namespace is None:
+        return None, None, frames.DEFAULT_NAMESPACE
+    if isinstance(namespace, Namespace):
+        return namespace
+    primitives.name("a namespace's name", namespace)
+    return Namespace.parse(namespace) if "/" in namespace else (None, namespace, None)
+
+
+def _numpy(vectors: str) -> Callable[[], Any]:
+    if vectors == "array":
+        return lambda: None
+    if vectors == "numpy":
+        __import__("numpy")
+    elif vectors != "auto":
+        raise ValueError(f"vectors must be 'auto', 'numpy' or 'array', not {vectors!r}")
+    return lambda: sys.modules.get("numpy")
+
+
+def _tls_context(tls: ssl.SSLContext | str | os.PathLike[str] | None) -> ssl.SSLContext | None:
+    if not isinstance(tls, (str, os.PathLike)):
+        return tls
+    import ssl
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(tls)
+    except OSError as error:
+        raise ValueError(f"cannot read certificates from {os.fspath(tls)!r}: {error}") from None
+    return context

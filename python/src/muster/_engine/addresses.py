@@ -1,0 +1,59 @@
+"""Chooses nodes among those that the client was given and those that its last welcome listed."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+from .._wire.frames import WELCOME_SAMPLE
+from .settings import Settings
+from .timing import NEVER, draw
+
+_AVOIDED_FOR = 5.0
+
+
+class Addresses:
+    def __init__(self, settings: Settings) -> None:
+        self._given = self._known = settings.addresses
+        self._nodes = settings.nodes
+        self._avoided_until: dict[str, float] = {}
+        self._listed_failed = False
+
+    def learn(self, welcomer: str, others: list[str]) -> None:
+        self._listed_failed = False
+        if self._nodes != "only-given":
+            self._known = tuple(dict.fromkeys([*self._given, welcomer, *others]))
+
+    def has_choice(self) -> bool:
+        return len(self._known) > 1
+
+    def suspect(self, address: str, now: float) -> None:
+        self._avoided_until[address] = now + _AVOIDED_FOR
+
+    def could_not_reach(self, address: str, now: float) -> None:
+        """Nodes may list addresses that cannot be reached from here, so after one of those a given one is next."""
+        self.suspect(address, now)
+        self._listed_failed = address not in self._given
+
+    def choose(self, in_use: list[str], now: float) -> str | None:
+        """A node that is not in use and, if there is any such, not under suspicion."""
+        candidates = [address for address in self._given if address not in in_use]
+        back_to_given = self._listed_failed or (self._nodes == "prefer-given" and self._trusted(candidates, now))
+        if not (candidates and back_to_given):
+            candidates = [address for address in self._known if address not in in_use]
+        trusted = self._trusted(candidates, now)
+        if trusted:
+            return trusted[draw(len(trusted))]
+        return min(candidates, key=self._avoided_until.__getitem__, default=None)
+
+    def spread(self, others: list[str], now: float) -> str | None:
+        """Where to go from the first node, if anywhere, so that clients given few addresses spread evenly."""
+        if self._nodes != "any" or len(self._given) > len(others):
+            return None
+        trusted = self._trusted(others, now)
+        # A full sample stands for a cluster of unknown size, in which staying would give this node over its share.
+        may_stay = len(others) < WELCOME_SAMPLE or not trusted
+        drawn = draw(len(trusted) + may_stay)
+        return trusted[drawn] if drawn < len(trusted) else None
+
+    def _trusted(self, candidates: Sequence[str], now: float) -> list[str]:
+        return [address for address in candidates if now >= self._avoided_until.get(address, -NEVER)]

@@ -1,0 +1,115 @@
+"""One connection to a node, without its socket."""
+
+from __future__ import annotations
+
+from collections import deque
+from typing import TYPE_CHECKING
+
+from .._wire import frames
+from .._wire.primitives import MAX_FRAME_BYTES, Bytes, MalformedError, Reader
+
+if TYPE_CHECKING:
+    from .calls import GeneratedId
+    from .engine import Engine
+
+_MAX_FIRST_FRAME_BYTES = 1 << 20
+_GATHERED_BYTES = 64 << 10
+_CONGESTED_BYTES = 256 << 10
+
+
+class Channel:
+    """Holds the bytes to be sent, cuts the bytes received into frames, and hands those to the engine."""
+
+    def __init__(self, address: str, engine: Engine, now: float) -> None:
+        self.address = address
+        self.opened_at = now
+        self.open = True
+        #: Set by the node's welcome.
+        self.id: GeneratedId | None = None
+        self.welcomed_at = 0.0
+        self.cluster_time = 0
+        self.cluster_time_at = 0.0
+        self.output: deque[bytes] = deque()
+        #: The unfilled end of a frame that has partly arrived. Receive straight into it, then call `filled`.
+        self.gap: memoryview | None = None
+        self._partial = bytearray()
+        self._partial_length = b""
+        self._output_bytes = 0
+        self._engine = engine
+
+    def is_congested(self) -> bool:
+        return self._output_bytes > _CONGESTED_BYTES
+
+    def send(self, head: bytes, rest: bytes = b"") -> None:
+        self._output_bytes += len(head) + len(rest)
+        if len(rest) < _GATHERED_BYTES:
+            self.output.append(head + rest)
+        else:
+            self.output += head, rest
+
+    def take_output(self) -> bytes:
+        """Small frames share a write, and large ones are not copied."""
+        output = self.output
+        data = output.popleft()
+        if output and len(data) < _GATHERED_BYTES:
+            parts = [data]
+            while output and len(output[0]) < _GATHERED_BYTES:
+                parts.append(output.popleft())
+            data = b"".join(parts)
+        self._output_bytes -= len(data)
+        return data
+
+    def received(self, data: bytes, now: float) -> None:
+        self._engine.home.heard(self, now)
+        data = self._partial_length + data
+        view = memoryview(data)
+        start, total = 0, len(data)
+        while self.open and total - start >= 4:
+            size = int.from_bytes(data[start : start + 4], "little")
+            start += 4
+            if not 0 < size <= (_MAX_FIRST_FRAME_BYTES if self.id is None else MAX_FRAME_BYTES):
+                self._reject(f"a frame claims {size} bytes", now)
+            elif start + size <= total:
+                self._dispatch(view[start : start + size], now)
+            else:
+                self._partial = bytearray(size)
+                self._partial[: total - start] = view[start:]
+                self.gap = memoryview(self._partial)[total - start :]
+            start += size
+        self._partial_length = data[start:]
+
+    def filled(self, count: int, now: float) -> None:
+        assert self.gap is not None
+        self._engine.home.heard(self, now)
+        self.gap = self.gap[count:] or None
+        if self.gap is None:
+            frame, self._partial = self._partial, bytearray()
+            self._dispatch(frame, now)
+
+    def _dispatch(self, frame: Bytes, now: float) -> None:
+        engine = self._engine
+        reader = Reader(frame)
+        frame_type = reader.byte()
+        try:
+            if frame_type != frames.GOODBYE and (frame_type == frames.WELCOME) != (self.id is None):
+                raise MalformedError(f"a frame of type {frame_type} is out of place")
+            if frame_type == frames.REPLY:
+                request_id = reader.varint()
+                self.cluster_time, self.cluster_time_at = reader.varint(), now
+                engine.replied(request_id, frames.read_result(reader, engine.settings.numpy()), now)
+            elif frame_type == frames.PONG:
+                self.cluster_time, self.cluster_time_at = reader.varint(), now
+            elif frame_type == frames.WELCOME:
+                engine.home.welcomed(self, frames.read_welcome(reader), now)
+            elif frame_type == frames.MOVE_ON:
+                engine.home.told_to_move(self, now)
+            elif frame_type == frames.GOODBYE:
+                status, message = frames.read_result(reader, None)
+                engine.home.refused(self, status, message, now)
+            else:
+                raise MalformedError(f"unknown frame type {frame_type}")
+        except MalformedError as error:
+            self._reject(str(error), now)
+
+    def _reject(self, why: str, now: float) -> None:
+        self._engine.home.failed(self, f"it does not speak Muster's protocol ({why})", now)

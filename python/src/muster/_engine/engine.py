@@ -1,0 +1,156 @@
+"""One client's protocol. Its driver gives it requests and its channels' events, and then calls `advance`."""
+
+from __future__ import annotations
+
+from typing import Any
+
+from .._errors import FIRST_SEND_AGAIN, DidNotHappenError, Status
+from .._wire import frames
+from .._wire.frames import Result
+from .calls import Call, Calls, GeneratedId
+from .channel import Channel
+from .home import Home
+from .ledger import Ledger
+from .request import Options, Request
+from .settings import Settings
+from .timing import NEVER, backoff
+
+#: Cluster time that is older than this is refreshed before it stamps a call.
+STAMP_LIFE = 5.0
+#: A turn that is later than this means that the process was paused, or busy with other things.
+_LATE = 0.05
+_MAX_RESULTS_HELD_UP = 1 << 18
+
+NAMESPACES = ("$namespaces", "all")
+
+
+class Engine:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.calls = Calls()
+        self.ledger = Ledger(settings, self.calls)
+        self.home = Home(self)
+        #: When `advance` must next be called, if nothing happens before.
+        self.due = NEVER
+        #: Whether calls wait for room in the channel's output.
+        self.held_back = False
+        #: What every further request is told, once the client has ended.
+        self.refusal: Result | None = None
+        self._namespace = settings.namespace
+        self._namespace_lookup: Call | None = None
+        self._sending_on: Channel | None = None
+
+    def successor(self) -> Engine:
+        """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
+        engine = Engine(self.settings._replace(cluster_id=self.home.cluster_id, namespace=self._namespace))
+        engine.refusal = self.refusal
+        engine.ledger.program.inherited = True
+        return engine
+
+    def submit(self, request: Request[Any], now: float) -> None:
+        if self.refusal is not None:
+            self.ledger.finish(request, None, DidNotHappenError(*self.refusal))
+            return
+        if self._namespace is None and self._namespace_lookup is None:
+            find = frames.operation(frames.target(*NAMESPACES), "find", (self.settings.namespace_name,))
+            self._namespace_lookup = Call("none", Request("unrecorded", Options(), find, system=True))
+            self.calls.add(self._namespace_lookup)
+        self.ledger.begin(request, now)
+
+    def doubt_connection(self) -> None:
+        """No new call takes the connection's id until the node has been heard from again."""
+        if self.home.current is not None:
+            self.home.current.cluster_time_at = -NEVER
+
+    def close(self) -> None:
+        for request in self.ledger.unfinished():
+            self.ledger.fail(request, "the client was closed")
+        self.refuse_all(Status.NOT_SENT, "the client is closed")
+
+    def refuse_all(self, status: Status, message: str) -> None:
+        """Ends the client. None of its unfinished requests may have been sent."""
+        self.refusal = Result(status, message)
+        self.due = NEVER
+        self.held_back = False
+        for request in self.ledger.unfinished():
+            self.ledger.give_up(request)
+            self.ledger.finish(request, None, DidNotHappenError(status, message))
+        self.home.close()
+
+    def replied(self, request_id: int, result: Result, now: float) -> None:
+        call = self.calls.by_request_id.get(request_id)
+        if call is None or call.stage != "sent":
+            return
+        if result.status >= FIRST_SEND_AGAIN:
+            call.retry |= result.status is not Status.NOT_SENT
+            call.times_turned_back += 1
+            self.calls.send_again_at(call, now + backoff(call.times_turned_back), now)
+        elif call is self._namespace_lookup:
+            self.calls.remove(call)
+            self._found_namespace(result)
+        else:
+            self.ledger.answered(call, result)
+
+    def advance(self, now: float) -> None:
+        """Does what is due, and moves the calls that can be sent into the current channel's output."""
+        if self.refusal is not None:
+            return
+        home, calls = self.home, self.calls
+        if now >= self.due:
+            home.tick(now - self.due > _LATE, now)
+        if now >= calls.due:
+            for overdue in calls.review(now):
+                self.ledger.fail(overdue, f"the deadline passed ({home.describe()})")
+        due = home.maintain(bool(calls.by_request_id), now)
+        channel = home.current
+        if channel is not self._sending_on:
+            self._sending_on = channel
+            calls.send_all_again()
+        self.held_back = False
+        if calls.queued and channel is not None and channel.id is not None:
+            self._send_queued(channel, channel.id, now)
+        self.due = min(due, home.silence.due, calls.due)
+
+    def _found_namespace(self, result: Result) -> None:
+        if result.status:
+            self.refuse_all(*result)
+        elif result.value is None:
+            self.refuse_all(Status.NO_NAMESPACE, f"there is no namespace called {self.settings.namespace_name}")
+        else:
+            self._namespace = result.value
+
+    def _send_queued(self, channel: Channel, current_id: GeneratedId, now: float) -> None:
+        program, queued = self.ledger.program, self.calls.queued
+        while queued:
+            call = next(iter(queued))
+            if channel.is_congested():
+                self.held_back = True
+                return
+            if self._namespace is None and call is not self._namespace_lookup:
+                return
+            if self._answer_locally(call):
+                continue
+            # A stamp may change only while no copy can have got through, or a forgotten call could run again.
+            if call.identity == "generated" and not call.retry:
+                if now - channel.cluster_time_at > STAMP_LIFE:
+                    # Sent into a connection that died meanwhile, a stale stamp could never be replaced.
+                    self.home.silence.ping(channel, now)
+                    return
+                call.stamp = channel.cluster_time
+                if call.id is None:
+                    call.id, call.sequence = current_id, current_id.take()
+                if current_id.results_held_up() > _MAX_RESULTS_HELD_UP:
+                    self.home.renew(channel, now)
+            self.calls.sent(call)
+            channel.send(call.head(self._namespace or 0, program.encoded_name, program.floor, now), call.operation)
+
+    def _answer_locally(self, call: Call) -> bool:
+        wanted = None if call.request is None else call.request.cluster_id
+        if call.kind == "ready":
+            self.ledger.answered(call, Result(Status.OK, None))
+        elif wanted is not None and wanted != self.home.cluster_id:
+            message = f"the namespace is in cluster {wanted}, not {self.home.cluster_id}"
+            self.ledger.answered(call, Result(Status.NO_NAMESPACE, message))
+        else:
+            return False
+        return True

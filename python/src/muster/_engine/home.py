@@ -1,0 +1,191 @@
+"""Keeps a client connected to a node that answers."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+from .._errors import FIRST_UNKNOWN, Status
+from .._wire import frames
+from .addresses import Addresses
+from .calls import GeneratedId
+from .channel import Channel
+from .silence import Silence
+from .timing import NEVER, backoff, draw
+
+if TYPE_CHECKING:
+    from .engine import Engine
+
+_HEDGE_AFTER = 0.4
+_ATTEMPT_LIMIT = 10.0
+_STABLE_AFTER = 1.0
+#: How long a move that is not urgent waits for a moment when no call would have to be sent again.
+_QUIET_MOVE_LIMIT = 0.2
+_MAX_ATTEMPTS = 3
+_IDLE_TRIES = 3
+
+
+class Home:
+    """A doubtful connection is kept until a better one has been welcomed, and a slow attempt runs on beside the next.
+
+    So a wrong guess costs a handshake, and never a place in a queue.
+    """
+
+    def __init__(self, engine: Engine) -> None:
+        self.cluster_id = engine.settings.cluster_id
+        self.current: Channel | None = None
+        self.silence = Silence()
+        #: Channels that have been opened or closed, for the driver to do likewise with their sockets.
+        self.changed: list[Channel] = []
+        #: Oldest first. One that has been welcomed stays here until it becomes the current channel.
+        self._attempts: list[Channel] = []
+        self._engine = engine
+        self._addresses = Addresses(engine.settings)
+        self._ever_welcomed = False
+        self._told_to_move = False
+        self._setbacks = 0
+        self._next_attempt_at = -NEVER
+        self._last_problem = "no node has answered yet"
+
+    def describe(self) -> str:
+        """For the message of a call that went unanswered."""
+        if self.current is None:
+            return self._last_problem
+        return f"{'silence from' if self.silence.alarmed else 'connected to'} {self.current.address}"
+
+    def maintain(self, busy: bool, now: float) -> float:
+        """Runs at the end of every turn, and returns when it next needs one."""
+        due = self._review_attempts(busy, now) if self._attempts else NEVER
+        if self._needs_node() if busy else self._told_to_move and self._setbacks <= _IDLE_TRIES:
+            if now >= self._next_attempt_at:
+                self._attempt(now)
+            due = min(due, self._next_attempt_at)
+        if busy and self.current is not None:
+            self.silence.expect_answer(now)
+        return due
+
+    def tick(self, late: bool, now: float) -> None:
+        if late:
+            self.silence.excuse(now)
+        if self.current is not None and self.silence.check(self.current, not self._addresses.has_choice(), now):
+            self._addresses.suspect(self.current.address, now)
+
+    def renew(self, channel: Channel, now: float) -> None:
+        """Moves to a new connection, for the sake of the new id that comes with it."""
+        if not self._attempts and now >= self._next_attempt_at:
+            self._open(channel.address, now)
+
+    def heard(self, channel: Channel, now: float) -> None:
+        if channel is self.current:
+            if self.silence.alarmed and not self._told_to_move:
+                self._close_attempts()
+            self.silence.broken(now)
+
+    def welcomed(self, channel: Channel, welcome: frames.Welcome, now: float) -> None:
+        if self.cluster_id not in (None, welcome.cluster_id):
+            message = f"it is in cluster {welcome.cluster_id}, not {self.cluster_id}"
+            self.refused(channel, Status.NO_NAMESPACE, message, now)
+            return
+        self.cluster_id = welcome.cluster_id
+        channel.id = GeneratedId(welcome.client_id)
+        channel.cluster_time = welcome.cluster_time
+        channel.welcomed_at = channel.cluster_time_at = now
+        self._addresses.learn(channel.address, welcome.others)
+        if self._needs_node():
+            self._adopt(channel)
+        if not self._ever_welcomed:
+            self._ever_welcomed = True
+            fairer = self._addresses.spread(welcome.others, now)
+            if fairer is not None:
+                self._open(fairer, now)
+
+    def told_to_move(self, channel: Channel, now: float) -> None:
+        if channel is not self.current:
+            self.failed(channel, "it is stopping or cut off", now)
+        elif not self._told_to_move:
+            self._told_to_move = True
+            self._set_back(channel, now)
+
+    def refused(self, channel: Channel, status: Status, message: str, now: float) -> None:
+        """A refusal from the first node is the user's mistake, and final. Later it is that one node's."""
+        self.failed(channel, message, now)
+        if not self._ever_welcomed and 0 < status < FIRST_UNKNOWN and status is not Status.FULL:
+            self._engine.refuse_all(status, self._last_problem)
+
+    def failed(self, channel: Channel, reason: str, now: float) -> None:
+        self._last_problem = f"{channel.address}: {reason}"
+        self._close(channel)
+        self._set_back(channel, now)
+
+    def close(self) -> None:
+        self._close_attempts()
+        if self.current is not None:
+            self._close(self.current)
+
+    def _needs_node(self) -> bool:
+        return self.current is None or self._told_to_move or self.silence.alarmed
+
+    def _set_back(self, channel: Channel, now: float) -> None:
+        """Connections that end as soon as they begin count as failures, so that they too are spaced out."""
+        if channel.id is None:
+            self._addresses.could_not_reach(channel.address, now)
+        else:
+            self._addresses.suspect(channel.address, now)
+            if now - channel.welcomed_at >= _STABLE_AFTER:
+                self._setbacks = 0
+        self._setbacks += 1
+        self._next_attempt_at = now + backoff(self._setbacks)
+
+    def _review_attempts(self, busy: bool, now: float) -> float:
+        due = NEVER
+        for attempt in list(self._attempts):
+            if attempt.id is not None:
+                if not busy or self._needs_node() or now >= attempt.welcomed_at + _QUIET_MOVE_LIMIT:
+                    self._adopt(attempt)
+                    return NEVER
+                due = min(due, attempt.welcomed_at + _QUIET_MOVE_LIMIT)
+            elif now >= attempt.opened_at + _ATTEMPT_LIMIT:
+                self.failed(attempt, "no welcome in time", now)
+            else:
+                due = min(due, attempt.opened_at + _ATTEMPT_LIMIT)
+        return due
+
+    def _adopt(self, channel: Channel) -> None:
+        self._attempts.remove(channel)
+        self.close()
+        self.current = channel
+        self._told_to_move = False
+        self._next_attempt_at = -NEVER
+
+    def _attempt(self, now: float) -> None:
+        self._next_attempt_at = now + _HEDGE_AFTER
+        slow = [attempt.address for attempt in self._attempts]
+        if slow:
+            self._addresses.could_not_reach(slow[-1], now)
+        current = self.current
+        address = self._addresses.choose(slow if current is None else [*slow, current.address], now)
+        if address is None and current is not None and self.silence.alarmed and current.address not in slow:
+            address = current.address  # Perhaps only this connection is dead: a gateway may have dropped it.
+        if address is not None:
+            self._open(address, now)
+
+    def _open(self, address: str, now: float) -> None:
+        if len(self._attempts) == _MAX_ATTEMPTS:
+            self._close(self._attempts[0])
+        self._next_attempt_at = now + _HEDGE_AFTER * (1 << len(self._attempts)) * (1000 + draw(250)) / 1000
+        channel = Channel(address, self._engine, now)
+        channel.send(frames.hello(self._engine.settings.token))
+        self._attempts.append(channel)
+        self.changed.append(channel)
+
+    def _close_attempts(self) -> None:
+        while self._attempts:
+            self._close(self._attempts[0])
+
+    def _close(self, channel: Channel) -> None:
+        channel.open = False
+        self.changed.append(channel)
+        if channel is self.current:
+            self.current = None
+            self.silence.reset()
+        else:
+            self._attempts.remove(channel)

@@ -1,0 +1,71 @@
+"""What a caller asked for."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
+
+from .._errors import MusterError, Status
+from .timing import NEVER
+
+if TYPE_CHECKING:
+    from .calls import Call
+
+T = TypeVar("T")
+
+#: How a request is recorded, timed and resumed. A "read" is recorded only for a named client. A "wait" has no deadline
+#: by default, and an equal request resumes it after its caller gave up; a "bounded wait" keeps the default deadline.
+#: "ready" sends nothing, and succeeds when it could have been sent.
+Kind = Literal["change", "read", "unrecorded", "wait", "bounded wait", "checkpoint", "resume", "ready"]
+WAITS = ("wait", "bounded wait")
+
+
+class Options(NamedTuple):
+    """What a view of a client changes about its calls. A sequence of 0 leaves the numbering to the client."""
+
+    deadline: float | None = None
+    wait_limit: float | None = None
+    step: bytes | None = None
+    sequence: int = 0
+
+
+class Request(Generic[T]):
+    """One use of a method, and in the end its outcome."""
+
+    #: The call that it began or resumed.
+    call: Call | None = None
+    #: The only cluster to which it may be sent.
+    cluster_id: str | None = None
+    deadline = NEVER
+    done = False
+    value: Any = None
+    error: Exception | None = None
+    _convert: Callable[[Any], Any] | None = None
+    _at_wait_limit: tuple[Any] | None = None
+
+    def __init__(self, kind: Kind, options: Options, operation: bytes = b"", system: bool = False) -> None:
+        self.kind = kind
+        self.options = options
+        #: For a checkpoint, only its state: the rest depends on the number that it gets.
+        self.operation = operation
+        self.system = system
+
+    def then(self, convert: Callable[[Any], T]) -> Request[T]:
+        self._convert = convert
+        return self
+
+    def or_at_wait_limit(self, result: T) -> Request[T]:
+        self._at_wait_limit = (result,)
+        return self
+
+    def finish(self, value: Any, error: Exception | None) -> None:
+        self.value = value
+        self.error = error
+        self.done = True
+
+    def outcome(self) -> T:
+        error = self.error
+        if error is None:
+            return cast("T", self.value if self._convert is None else self._convert(self.value))
+        if self._at_wait_limit and isinstance(error, MusterError) and error.status is Status.WAIT_LIMIT:
+            return cast("T", self._at_wait_limit[0])
+        raise error

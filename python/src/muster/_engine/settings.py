@@ -1,0 +1,28 @@
+"""What a client was made with."""
+
+from __future__ import annotations
+
+from typing import Any, Callable, Literal, NamedTuple
+
+Nodes = Literal["any", "prefer-given", "only-given"]
+
+
+class Settings(NamedTuple):
+    addresses: tuple[str, ...]
+    nodes: Nodes
+    token: str
+    client_name: str | None
+    deadline: float
+    #: Gives the NumPy module, or None for array.array.
+    numpy: Callable[[], Any]
+    cluster_id: str | None
+    namespace_name: str | None
+    #: None until `namespace_name` has been looked up.
+    namespace: int | None
+
+
+def host_and_port(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
+        raise ValueError(f"an address is HOST:PORT, not {address!r}")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,79 @@
+"""Decides when a quiet node is pinged, and when it has been quiet for too long."""
+
+from __future__ import annotations
+
+from .._wire import frames
+from .channel import Channel
+from .timing import NEVER
+
+_PING_AFTER = 0.2
+_PATIENCE = 0.55
+#: A node that has no stand-in gets this many times the usual patience.
+_LENIENCE = 4
+_AFTER_OWN_PAUSE = 0.15
+_ALARM_FORGOTTEN_AFTER = 5.0
+_MAX_ALARMS = 5
+_MAX_EXCUSES = 3
+
+
+class Silence:
+    def __init__(self) -> None:
+        self._recent_alarms = 0
+        self._last_alarm_at = 0.0
+        self.reset()
+
+    def reset(self) -> None:
+        self.alarmed = False
+        #: When `check` next has something to do.
+        self.due = NEVER
+        self._since = NEVER
+        self._pinged = False
+        self._excuses = 0
+
+    def broken(self, now: float) -> None:
+        """An answer that only the raised patience waited for keeps it raised."""
+        if self._pinged and now - self._since > _PATIENCE:
+            self._recent_alarms = self._alarms_remembered(now)
+            self._last_alarm_at = now
+        self.reset()
+
+    def expect_answer(self, now: float) -> None:
+        """The clock runs on if the caller gives up, or short deadlines would hide a dead node."""
+        if self._since == NEVER:
+            self._since = now
+            self.due = now + _PING_AFTER
+
+    def ping(self, channel: Channel, now: float) -> None:
+        if not self._pinged:
+            channel.send(frames.frame(frames.PING))
+            self._pinged = True
+            self.expect_answer(now)
+            self.due = max(now, self._since + _PING_AFTER) + self._patience(now) - _PING_AFTER
+
+    def excuse(self, now: float) -> None:
+        """This process was paused, so the answer may be waiting unread. One that is always late must still get on."""
+        if self._pinged and self.due < now + _AFTER_OWN_PAUSE and self._excuses < _MAX_EXCUSES:
+            self._excuses += 1
+            self.due = now + _AFTER_OWN_PAUSE
+
+    def check(self, channel: Channel, lenient: bool, now: float) -> bool:
+        """Pings or raises the alarm, if either is due, and says whether it raised the alarm."""
+        if now < self.due:
+            return False
+        if not self._pinged:
+            self.ping(channel, now)
+        elif lenient and now < self._since + _LENIENCE * self._patience(now):
+            self.due = now + _AFTER_OWN_PAUSE
+        else:
+            self._recent_alarms = min(self._alarms_remembered(now) + 1, _MAX_ALARMS)
+            self._last_alarm_at = now
+            self.due = NEVER
+            self.alarmed = True
+        return self.alarmed
+
+    def _patience(self, now: float) -> float:
+        """One alarm is a node's failure. Several in a row mean overload, which more connections would make worse."""
+        return _PATIENCE * (1 << max(0, self._alarms_remembered(now) - 1))
+
+    def _alarms_remembered(self, now: float) -> int:
+        return max(0, self._recent_alarms - int((now - self._last_alarm_at) / _ALARM_FORGOTTEN_AFTER))

@@ -1,0 +1,59 @@
+"""How a call can end, and what its caller may conclude."""
+
+from __future__ import annotations
+
+from enum import IntEnum
+
+
+class Status(IntEnum):
+    """Codes 1-31 mean that a call did not happen, 32-63 that its outcome is unknown, and 64 up to send it again."""
+
+    OK = 0
+    WRONG_TYPE = 1
+    NO_SUCH_METHOD = 2
+    BAD_ARGUMENT = 3
+    OVERFLOW = 4
+    TOO_LARGE = 5
+    FAILED = 6
+    WAIT_LIMIT = 7
+    ABORTED = 8
+    DELETED = 9
+    FULL = 10
+    CONFLICT = 11
+    DENIED = 12
+    NO_NAMESPACE = 13
+    MALFORMED = 14
+    EXPIRED = 32
+    SUPERSEDED = 33
+    NO_ROOM = 34
+    NO_ANSWER = 35
+    NOT_SENT = 64
+    LATER = 65
+    WRONG_GROUP = 66
+
+
+FIRST_UNKNOWN = 32
+FIRST_SEND_AGAIN = 64
+
+
+class MusterError(Exception):
+    """A call failed. The two subclasses say whether it can have taken effect."""
+
+    def __init__(self, status: Status, message: str) -> None:
+        super().__init__(status, message)
+        self.status = status
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.status.name}: {self.message}"
+
+
+class DidNotHappenError(MusterError):
+    """The call took no effect and never will."""
+
+
+class OutcomeUnknownError(MusterError):
+    """The call may have taken effect, or may still.
+
+    A named client finds out by making the same call again, and so does any client whose call was a wait.
+    """

@@ -1,0 +1,111 @@
+"""Lets one definition of a method serve both the blocking client and the asyncio one."""
+
+from __future__ import annotations
+
+import os
+from functools import wraps
+from typing import TYPE_CHECKING, Any, Callable, Generic, TypeVar, cast, overload
+
+from ._engine.request import Kind, Options, Request
+from ._wire import frames
+
+if TYPE_CHECKING:
+    from collections.abc import Coroutine
+
+    from typing_extensions import Concatenate, ParamSpec
+
+    from ._net.driver import Driver
+
+    P = ParamSpec("P")
+
+_LONGEST_SECONDS = 50 * 365 * 86400.0
+
+
+class Blocking:
+    """In a type such as `Counter[Blocking]`: methods return their results."""
+
+
+class Asyncio:
+    """In a type such as `Counter[Asyncio]`: methods return coroutines."""
+
+
+Form = TypeVar("Form", Blocking, Asyncio)
+T = TypeVar("T")
+
+
+class Session:
+    """What a client shares with its views and handles."""
+
+    def __init__(self, driver: Driver) -> None:
+        self._driver = driver
+
+    def driver(self) -> Driver:
+        if self._driver.pid != os.getpid():
+            self._driver = self._driver.for_child()
+        return self._driver
+
+
+class Handle(Generic[Form]):
+    """Anything that has `remote` methods."""
+
+    def __init__(self, session: Session, options: Options) -> None:
+        self._session = session
+        self._options = options
+
+
+class Target(Handle[Form]):
+    """A handle on one object."""
+
+    def __init__(self, parent: Handle[Any], type_name: str, name: str) -> None:
+        super().__init__(parent._session, parent._options)
+        self._target = frames.target(type_name, name)
+        self._system = type_name.startswith("$")
+        self.type = type_name
+        self.name = name
+
+    def __repr__(self) -> str:
+        return f"<muster {self.type} {self.name!r}>"
+
+    def _request(self, kind: Kind, method: str, *arguments: object, limit: float | None = None) -> Request[Any]:
+        options = self._options if limit is None else with_wait_limit(self._options, limit)
+        return Request(kind, options, frames.operation(self._target, method, arguments), self._system)
+
+
+if TYPE_CHECKING:
+
+    class Method(Generic[P, T]):
+        @overload
+        def __get__(self, handle: Handle[Blocking], owner: object) -> Callable[P, T]: ...
+        @overload
+        def __get__(self, handle: Handle[Asyncio], owner: object) -> Callable[P, Coroutine[Any, Any, T]]: ...
+        def __get__(self, handle: object, owner: object) -> object: ...
+
+
+def remote(describe: Callable[Concatenate[Any, P], Request[T]]) -> Method[P, T]:
+    """Turns a method that describes a request into one that has the client's driver run it."""
+
+    @wraps(describe)
+    def run(handle: Handle[Any], /, *arguments: P.args, **keywords: P.kwargs) -> Any:
+        return handle._session.driver().run(describe(handle, *arguments, **keywords))
+
+    return cast("Method[P, T]", run)
+
+
+def checked_deadline(seconds: float) -> float:
+    if not seconds > 0:
+        raise ValueError(f"a deadline must be positive, not {seconds}")
+    return min(seconds, _LONGEST_SECONDS)
+
+
+def with_wait_limit(options: Options, seconds: float) -> Options:
+    return options._replace(wait_limit=min(max(0.0, seconds), _LONGEST_SECONDS))
+
+
+def millis(seconds: float | None) -> int | None:
+    """Rounds down, as the Java client does, but does not take 0.29 for 0.28999."""
+    return None if seconds is None else round(seconds * 1_000_000) // 1000
+
+
+def given(argument: object) -> tuple[object, ...]:
+    """An optional argument is left out rather than sent as null, so that every client makes the same bytes."""
+    return () if argument is None else (argument,)

@@ -1,0 +1,106 @@
+"""What the blocking and asyncio drivers share: carrying out the engine's wishes on sockets."""
+
+from __future__ import annotations
+
+import os
+import select
+from abc import ABC, abstractmethod
+from time import monotonic, time
+from typing import TYPE_CHECKING, Any
+
+from .._engine.engine import STAMP_LIFE
+from .link import Link
+
+if TYPE_CHECKING:
+    import ssl
+
+    from .._engine.channel import Channel
+    from .._engine.engine import Engine
+    from .._engine.request import Request
+
+
+class Driver(ABC):
+    """Belongs to the process that made it."""
+
+    def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
+        self.engine = engine
+        self.tls = tls
+        self.pid = os.getpid()
+        self._links: dict[Channel, Link] = {}
+        self._last_request_by_wall_clock = time()
+
+    @abstractmethod
+    def run(self, request: Request[Any]) -> Any:
+        """Returns the request's outcome, or a coroutine for it."""
+
+    @abstractmethod
+    def close(self) -> None: ...
+
+    @abstractmethod
+    def watch(self, link: Link) -> None:
+        """The link has a new socket, or has changed its mind about writing."""
+
+    @abstractmethod
+    def unwatch(self, link: Link) -> None:
+        """The link is about to give up its socket."""
+
+    @abstractmethod
+    def _connect(self, link: Link) -> None: ...
+
+    def for_child(self) -> Driver:
+        """Touches no lock, event loop or socket: after a fork, those are the parent's."""
+        return type(self)(self.engine.successor(), self.tls)
+
+    def _begin(self, request: Request[Any], now: float) -> None:
+        """Clones of a snapshot all hold one id and a dead connection, and only the wall clock may show the gap."""
+        wall_clock = time()
+        if wall_clock - self._last_request_by_wall_clock > STAMP_LIFE:
+            self.engine.doubt_connection()
+        self._last_request_by_wall_clock = wall_clock
+        self.engine.submit(request, now)
+
+    def _advance(self) -> None:
+        engine = self.engine
+        home = engine.home
+        while True:
+            engine.advance(monotonic())
+            while home.changed:
+                self._open_or_close(home.changed.pop(0))
+            for channel, link in self._links.items():
+                if channel.output:
+                    link.flush()
+            has_room_again = engine.held_back and home.current is not None and not home.current.is_congested()
+            if not (home.changed or has_room_again):
+                return
+
+    def _open_or_close(self, channel: Channel) -> None:
+        if channel.open:
+            link = self._links[channel] = Link(channel, self)
+            self._connect(link)
+            if not channel.open:
+                self.engine.advance(monotonic())  # It failed at once, so the next attempt has yet to be planned.
+        elif channel in self._links:
+            self._links.pop(channel).close()
+
+    def _catch_up(self) -> None:
+        """Reads what came while nobody was listening, so that a call is not sent into a connection that has ended."""
+        watched = Watched(self._links)
+        watched.serve(watched.poll.poll(0))
+
+
+class Watched:
+    """The links' sockets at one moment. Unlike epoll, poll keeps nothing in the kernel for a forked child to share."""
+
+    def __init__(self, links: dict[Channel, Link]) -> None:
+        self.poll = select.poll()
+        self._by_descriptor = {}
+        for link in links.values():
+            if link.socket is not None:
+                self._by_descriptor[link.socket.fileno()] = link
+                self.poll.register(link.socket, select.POLLIN | (select.POLLOUT if link.wants_to_write else 0))
+
+    def serve(self, events: list[tuple[int, int]]) -> None:
+        for descriptor, mask in events:
+            link = self._by_descriptor.get(descriptor)
+            if link is not None:
+                link.on_ready(mask != select.POLLOUT, bool(mask & select.POLLOUT))

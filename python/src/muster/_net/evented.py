@@ -1,0 +1,121 @@
+"""Drives the engine with an asyncio event loop."""
+
+from __future__ import annotations
+
+import asyncio
+import socket
+from time import monotonic
+from typing import TYPE_CHECKING, Any
+
+from .._engine.timing import NEVER
+from .driver import Driver
+from .link import Link, resolve
+
+if TYPE_CHECKING:
+    import ssl
+
+    from .._engine.engine import Engine
+    from .._engine.request import Request
+
+
+class AsyncioDriver(Driver):
+    """Serves one loop at a time, and moves to the next when that one has stopped, as between two `asyncio.run`s."""
+
+    def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
+        super().__init__(engine, tls)
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._waiting: dict[Request[Any], asyncio.Future[None]] = {}
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = NEVER
+        self._turn_is_coming = False
+
+    async def run(self, request: Request[Any]) -> Any:
+        loop = asyncio.get_running_loop()
+        if loop is not self._loop:
+            self._move_to(loop)
+        answered = self._waiting[request] = loop.create_future()
+        self._begin(request, monotonic())
+        if len(self._waiting) == 1:
+            self._turn()
+        elif not self._turn_is_coming:  # Other tasks may be about to call, and can share the write.
+            self._turn_is_coming = True
+            loop.call_soon(self._turn)
+        try:
+            await answered
+        except BaseException:
+            self._waiting.pop(request, None)
+            self.engine.ledger.give_up(request)
+            raise
+        return request.outcome()
+
+    def close(self) -> None:
+        self.engine.close()
+        self._cancel_timer()
+        self._turn()
+
+    def watch(self, link: Link) -> None:
+        if self._loop is not None and link.socket is not None:
+            descriptor = link.socket.fileno()
+            self._loop.add_reader(descriptor, self._on_ready, link, True, False)
+            if link.wants_to_write:
+                self._loop.add_writer(descriptor, self._on_ready, link, False, True)
+            else:
+                self._loop.remove_writer(descriptor)
+
+    def unwatch(self, link: Link) -> None:
+        if self._loop is not None and link.socket is not None and link.socket.fileno() >= 0:
+            self._loop.remove_reader(link.socket.fileno())
+            self._loop.remove_writer(link.socket.fileno())
+
+    def _connect(self, link: Link) -> None:
+        def resolved(found: asyncio.Future[list[Any]]) -> None:
+            if link.channel.open:
+                link.connect(found.result)
+                self._turn()
+
+        try:
+            candidates = resolve(link.channel.address, socket.AI_NUMERICHOST)
+        except OSError:
+            assert self._loop is not None
+            self._loop.run_in_executor(None, resolve, link.channel.address).add_done_callback(resolved)
+        else:
+            link.connect(lambda: candidates)
+
+    def _move_to(self, loop: asyncio.AbstractEventLoop) -> None:
+        if self._loop is not None and self._loop.is_running():
+            raise RuntimeError("an AsyncClient serves one event loop at a time")
+        self._cancel_timer()
+        self._turn_is_coming = False
+        for link in self._links.values():
+            self.unwatch(link)
+        self._loop = loop
+        for link in self._links.values():
+            self.watch(link)
+        self._catch_up()
+
+    def _on_ready(self, link: Link, readable: bool, writable: bool) -> None:
+        link.on_ready(readable, writable)
+        self._turn()
+
+    def _on_timer(self) -> None:
+        self._timer_at = NEVER
+        self._turn()
+
+    def _cancel_timer(self) -> None:
+        self._timer_at = NEVER
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _turn(self) -> None:
+        self._turn_is_coming = False
+        self._advance()
+        finished = self.engine.ledger.finished
+        for request in finished:
+            answered = self._waiting.pop(request, None)
+            if answered is not None and not answered.done():
+                answered.set_result(None)
+        finished.clear()
+        if self.engine.due < self._timer_at and self._loop is not None:
+            self._cancel_timer()
+            self._timer_at = self.engine.due
+            self._timer = self._loop.call_later(self._timer_at - monotonic(), self._on_timer)

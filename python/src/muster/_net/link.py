@@ -1,0 +1,172 @@
+"""A non-blocking socket, with or without TLS, under one channel."""
+
+from __future__ import annotations
+
+import errno
+import os
+import socket
+from time import monotonic
+from typing import TYPE_CHECKING, Any, Callable
+
+from .._engine.settings import host_and_port
+from .._errors import Status
+
+if TYPE_CHECKING:
+    from .._engine.channel import Channel
+    from .driver import Driver
+
+_READ_BYTES = 64 << 10
+
+
+def resolve(address: str, flags: int = 0) -> list[Any]:
+    """Blocks for a host name. Passing bytes saves loading the IDNA codec."""
+    try:
+        host, port = host_and_port(address)
+        return socket.getaddrinfo(host.encode() if host.isascii() else host, port, type=socket.SOCK_STREAM, flags=flags)
+    except ValueError as error:
+        raise OSError(str(error)) from None
+
+
+class Link:
+    """Reports whatever happens to the engine, and tells its driver what to watch the socket for."""
+
+    def __init__(self, channel: Channel, driver: Driver) -> None:
+        self.channel = channel
+        self.socket: socket.socket | None = None
+        self.wants_to_write = False
+        self._driver = driver
+        self._home = driver.engine.home
+        self._candidates: list[Any] = []
+        #: The next stage of opening the connection, until it is open.
+        self._opening: Callable[[], None] | None = self._finish_connecting
+        self._unsent: memoryview | None = None
+        self._would_block: tuple[type[OSError], ...] = (BlockingIOError,)
+
+    def connect(self, find_candidates: Callable[[], list[Any]]) -> None:
+        try:
+            self._candidates = find_candidates()
+            self._connect_to_next(OSError("the host has no address"))
+        except OSError as error:
+            self._fail(error)
+
+    def on_ready(self, readable: bool, writable: bool) -> None:
+        if not self.channel.open:
+            return
+        try:
+            if self._opening is not None:
+                self._opening()
+                return
+            if readable:
+                self._read()
+            if writable and self.channel.open and self._write():
+                self._home.heard(self.channel, monotonic())  # A node that takes a long call in is not silent.
+        except OSError as error:
+            self._fail(error)
+
+    def flush(self) -> None:
+        if self._opening is None and not self.wants_to_write:
+            try:
+                self._write()
+            except OSError as error:
+                self._fail(error)
+
+    def close(self) -> None:
+        if self.socket is not None:
+            self._driver.unwatch(self)
+            self.socket.close()
+            self.socket = None
+
+    def _connect_to_next(self, failure: OSError) -> None:
+        while self._candidates:
+            family, kind, protocol, _, address = self._candidates.pop(0)
+            self.close()
+            try:
+                self.socket = socket.socket(family, kind, protocol)
+                self.socket.setblocking(False)
+                self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                code = self.socket.connect_ex(address)
+                if code not in (0, errno.EINPROGRESS):
+                    raise OSError(code, os.strerror(code))
+            except OSError as error:
+                failure = error
+            else:
+                self.wants_to_write = True
+                self._driver.watch(self)
+                return
+        raise failure
+
+    def _finish_connecting(self) -> None:
+        assert self.socket is not None
+        code = self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+        tls = self._driver.tls
+        if code:
+            self._connect_to_next(OSError(code, os.strerror(code)))
+        elif tls is None:
+            self._opened()
+        else:
+            host, _ = host_and_port(self.channel.address)
+            self._driver.unwatch(self)
+            self.socket = tls.wrap_socket(self.socket, server_hostname=host, do_handshake_on_connect=False)
+            self._driver.watch(self)
+            self._opening = self._shake_hands
+            self._shake_hands()
+
+    def _shake_hands(self) -> None:
+        import ssl
+
+        assert isinstance(self.socket, ssl.SSLSocket)
+        try:
+            self.socket.do_handshake()
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
+            self._want_to_write(isinstance(wanted, ssl.SSLWantWriteError))
+        except ssl.SSLCertVerificationError as error:
+            message = f"its certificate is not trusted: {error.verify_message}"
+            self._home.refused(self.channel, Status.DENIED, message, monotonic())
+        else:
+            self._would_block = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+            self._opened()
+
+    def _opened(self) -> None:
+        self._opening = None
+        self._write()
+
+    def _read(self) -> None:
+        """Goes on after filling a frame, since TLS may hold bytes that no longer make the socket readable."""
+        assert self.socket is not None
+        channel = self.channel
+        try:
+            while channel.open:
+                if channel.gap is not None and (count := self.socket.recv_into(channel.gap)):
+                    channel.filled(count, monotonic())
+                elif channel.gap is None and (data := self.socket.recv(_READ_BYTES)):
+                    channel.received(data, monotonic())
+                    if channel.gap is None:
+                        return
+                else:
+                    raise ConnectionError("the node closed the connection")
+        except self._would_block:
+            return
+
+    def _write(self) -> bool:
+        """Writes until the socket is full, and says whether it took anything."""
+        assert self.socket is not None
+        progressed = False
+        try:
+            while self._unsent or self.channel.output:
+                unsent = self._unsent = self._unsent or memoryview(self.channel.take_output())
+                self._unsent = unsent[self.socket.send(unsent) :] or None
+                progressed = True
+        except self._would_block:
+            self._want_to_write(True)
+        else:
+            self._want_to_write(False)
+        return progressed
+
+    def _want_to_write(self, wanted: bool) -> None:
+        if wanted != self.wants_to_write:
+            self.wants_to_write = wanted
+            self._driver.watch(self)
+
+    def _fail(self, error: OSError) -> None:
+        if self.channel.open:
+            self._home.failed(self.channel, error.strerror or str(error), monotonic())

@@ -1,0 +1,285 @@
+"""Handles on the objects in a cluster. Each comes into being on first use. Times are in seconds."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any, Literal, NamedTuple
+
+from ._engine.request import Kind, Request
+from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
+
+Merge = Literal["sum", "min", "max"]
+
+
+class Page(NamedTuple):
+    """Some of a map's entries, and what to pass for the following page: None after the last."""
+
+    entries: dict[str, Any]
+    next: str | None
+
+
+class SharedObject(Target[Form]):
+    @remote
+    def delete(self) -> Request[bool]:
+        """Deletes the object, wakes its waiters with DELETED, and says whether it existed."""
+        return self._request("change", "delete")
+
+
+class Object(SharedObject[Form]):
+    """An object of any type, such as one of your own, whose methods are called by name."""
+
+    @remote
+    def call(self, method: str, *arguments: object) -> Request[Any]:
+        """Calls any method, exactly once and within the client's deadline."""
+        kind: Kind = "bounded wait" if method in ("await", "take", "acquire") else "change"
+        return self._request("unrecorded" if self.type == "$node" else kind, method, *arguments)
+
+    @remote
+    def read(self, method: str, *arguments: object) -> Request[Any]:
+        """Calls a method that only reads, and keeps no record: it uses none of a named client's numbers."""
+        return self._request("unrecorded", method, *arguments)
+
+    @remote
+    def wait(self, method: str, *arguments: object, limit: float | None = None) -> Request[Any]:
+        """Calls a method that may wait. It has no deadline by default, and can be resumed like any wait."""
+        return self._request("wait", method, *arguments, limit=limit)
+
+
+class Counter(SharedObject[Form]):
+    """A 64-bit integer, 0 at first. A call that would overflow it fails and changes nothing."""
+
+    @remote
+    def get(self) -> Request[int]:
+        """Returns the value."""
+        return self._request("read", "get")
+
+    @remote
+    def set(self, value: int) -> Request[int]:
+        """Sets the value and returns the old one."""
+        return self._request("change", "set", value)
+
+    @remote
+    def add(self, delta: int = 1) -> Request[int]:
+        """Adds to the value and returns the new one."""
+        return self._request("change", "add", delta)
+
+    @remote
+    def get_and_add(self, delta: int = 1) -> Request[int]:
+        """Adds to the value and returns the old one."""
+        return self._request("change", "get-and-add", delta)
+
+    @remote
+    def compare_and_set(self, expected: int, value: int) -> Request[bool]:
+        """Sets the value if it is `expected`, and says whether it was."""
+        return self._request("change", "compare-and-set", expected, value)
+
+    @remote
+    def claim(self, count: int, limit: int) -> Request[range]:
+        """Takes up to `count` consecutive numbers below `limit`: none once the counter has reached it."""
+        return self._request("change", "claim", count, limit).then(lambda got: range(got[0], got[0] + got[1]))
+
+
+class Map(SharedObject[Form]):
+    """A map from text to values. Numbers, and dense or sparse vectors of them, can be merged into what is there."""
+
+    @remote
+    def get(self, key: str) -> Request[Any]:
+        """Returns the key's value, or None."""
+        return self._request("read", "get", key)
+
+    @remote
+    def put(self, key: str, value: object) -> Request[Any]:
+        """Stores the value and returns the one that was there, or None."""
+        return self._request("change", "put", key, value)
+
+    @remote
+    def set(self, key: str, value: object) -> Request[bool]:
+        """Stores the value without fetching the old one, and says whether the key is new."""
+        return self._request("change", "set", key, value)
+
+    @remote
+    def put_if_absent(self, key: str, value: object) -> Request[Any]:
+        """Stores the value and returns None, unless there is one already, which it returns."""
+        return self._request("change", "put-if-absent", key, value)
+
+    @remote
+    def remove(self, key: str) -> Request[Any]:
+        """Removes the key and returns its value, or None."""
+        return self._request("change", "remove", key)
+
+    @remote
+    def compare_and_set(self, key: str, expected: object, value: object) -> Request[bool]:
+        """Stores the value if the key holds `expected`, and says whether it did. None stands for an absent key."""
+        return self._request("change", "compare-and-set", key, expected, value)
+
+    @remote
+    def size(self) -> Request[int]:
+        """Returns the number of keys."""
+        return self._request("read", "size")
+
+    @remote
+    def all(self) -> Request[dict[str, Any]]:
+        """Returns everything at one instant. A map too large for one result must be read with `page`."""
+        return self._request("read", "all")
+
+    @remote
+    def page(self, after: str | None, limit: int) -> Request[Page]:
+        """Returns up to `limit` entries. `after` is None at first, and then the last page's `next`."""
+        return self._request("read", "page", after, limit).then(Page._make)
+
+    @remote
+    def merge(self, key: str, value: object, how: Merge | None = None) -> Request[None]:
+        """Combines a number or a vector with the key's value, by default as a sum."""
+        return self._request("change", "merge", key, value, *given(how))
+
+    @remote
+    def merge_all(self, values: Mapping[str, object], how: Merge | None = None) -> Request[None]:
+        """Merges each value into its key's: all of them or none."""
+        return self._request("change", "merge-all", values, *given(how))
+
+    @remote
+    def merge_and_get(self, key: str, value: object, how: Merge | None = None) -> Request[Any]:
+        """Merges, and returns the key's new value."""
+        return self._request("change", "merge-and-get", key, value, *given(how))
+
+
+class Latch(SharedObject[Form]):
+    """A countdown latch. It is closed until its count has been set and has reached 0."""
+
+    @remote
+    def init(self, count: int) -> Request[bool]:
+        """Sets the count unless it has been set before, and says whether this call did."""
+        return self._request("change", "init", count)
+
+    @remote
+    def count_down(self, party: str | int | None = None) -> Request[int]:
+        """Lowers the count, for a party only the first time, and returns what is left."""
+        return self._request("change", "count-down", *given(party))
+
+    @remote
+    def count(self) -> Request[int]:
+        """Returns the count that is left."""
+        return self._request("read", "count")
+
+    @remote
+    def wait(self, *, limit: float | None = None) -> Request[bool]:
+        """Waits until the latch is open, and says whether it opened within `limit`."""
+        return self._request("wait", "await", limit=limit).then(lambda _: True).or_at_wait_limit(False)
+
+
+class Barrier(SharedObject[Form]):
+    """A cyclic barrier. After a missed deadline or an interrupt an arrival still counts, and a new wait resumes it."""
+
+    def __init__(self, parent: Handle[Form], name: str, parties: int) -> None:
+        super().__init__(parent, "barrier", name)
+        self.parties = parties
+
+    @remote
+    def wait(self, *, limit: float | None = None) -> Request[int]:
+        """Arrives anonymously and returns the round, from 0. After `limit` it withdraws and raises WAIT_LIMIT."""
+        return self._request("wait", "await", self.parties, limit=limit)
+
+    @remote
+    def wait_as(self, party: str | int, round: int, *, deadline: float | None = None) -> Request[int]:
+        """Arrives as a party that counts once in `round` and is never withdrawn: `deadline` only ends the waiting."""
+        request = self._request("wait", "await", self.parties, party, round)
+        if deadline is not None:
+            request.options = request.options._replace(deadline=checked_deadline(deadline))
+        return request
+
+    @remote
+    def status(self) -> Request[dict[str, Any]]:
+        """Returns `round`, `parties`, `waiting`, `arrived` and `missing`."""
+        return self._request("read", "status")
+
+    @remote
+    def abort(self, reason: str | None = None) -> Request[int]:
+        """Wakes every waiter with ABORTED, and returns how many there were."""
+        return self._request("change", "abort", *given(reason))
+
+
+class Value(SharedObject[Form]):
+    """One value, which callers can wait for."""
+
+    @remote
+    def get(self) -> Request[Any]:
+        """Returns the value, or None."""
+        return self._request("read", "get")
+
+    @remote
+    def set(self, value: object) -> Request[None]:
+        """Sets the value and wakes those who wait for it."""
+        return self._request("change", "set", value)
+
+    @remote
+    def compare_and_set(self, expected: object, value: object) -> Request[bool]:
+        """Sets the value if it is `expected`, and says whether it was. None stands for no value."""
+        return self._request("change", "compare-and-set", expected, value)
+
+    @remote
+    def wait(self, *, limit: float | None = None) -> Request[Any]:
+        """Returns the value once there is one, or None if there is none within `limit`."""
+        return self._request("wait", "await", limit=limit).or_at_wait_limit(None)
+
+
+class Queue(SharedObject[Form]):
+    """A first-in, first-out queue."""
+
+    @remote
+    def put(self, item: object) -> Request[int]:
+        """Adds an item and returns how many there are."""
+        return self._request("change", "put", item)
+
+    @remote
+    def take(self, *, limit: float | None = None) -> Request[Any]:
+        """Removes the oldest item once there is one, or returns None if there is none within `limit`."""
+        return self._request("wait", "take", limit=limit).or_at_wait_limit(None)
+
+    @remote
+    def poll(self) -> Request[Any]:
+        """Removes the oldest item, or returns None."""
+        return self._request("change", "poll")
+
+    @remote
+    def peek(self) -> Request[Any]:
+        """Returns the oldest item without removing it, or None."""
+        return self._request("read", "peek")
+
+    @remote
+    def size(self) -> Request[int]:
+        """Returns the number of items."""
+        return self._request("read", "size")
+
+
+class Semaphore(SharedObject[Form]):
+    """A fair semaphore. Permits are held under a numbered lease, which may be given a time to live."""
+
+    @remote
+    def init(self, permits: int) -> Request[bool]:
+        """Sets the permits unless they have been set before, and says whether this call did."""
+        return self._request("change", "init", permits)
+
+    @remote
+    def available(self) -> Request[int]:
+        """Returns how many permits are free."""
+        return self._request("read", "available")
+
+    @remote
+    def acquire(self, permits: int = 1, *, ttl: float | None = None) -> Request[int]:
+        """Waits for the permits and returns their lease, which lapses after `ttl` unless it is renewed."""
+        return self._request("wait", "acquire", permits, *given(millis(ttl)))
+
+    @remote
+    def try_acquire(self, permits: int = 1, *, ttl: float | None = None, limit: float = 0) -> Request[int | None]:
+        """Returns a lease, or None if the permits were not free within `limit`."""
+        return self._request("wait", "acquire", permits, *given(millis(ttl)), limit=limit).or_at_wait_limit(None)
+
+    @remote
+    def release(self, lease: int) -> Request[bool]:
+        """Gives back a lease's permits, and says whether it was still held."""
+        return self._request("change", "release", lease)
+
+    @remote
+    def renew(self, lease: int, ttl: float) -> Request[bool]:
+        """Gives a lease a new time to live, and says whether it was still held."""
+        return self._request("change", "renew", lease, millis(ttl))

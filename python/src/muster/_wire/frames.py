@@ -1,0 +1,92 @@
+"""The frames between a client and a node, and the headers of calls."""
+
+from __future__ import annotations
+
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+from .._errors import Status
+from . import values
+from .primitives import BYTE, MalformedError, Reader, name, text, varint
+
+VERSION = 1
+MAX_TOKEN_BYTES = 4080
+WELCOME_SAMPLE = 16
+DEFAULT_NAMESPACE = 0
+NO_WAIT_LIMIT = -1
+
+HELLO, WELCOME, GOODBYE, CALL, REPLY, PING, PONG, MOVE_ON = range(1, 9)
+UNRECORDED, GENERATED, NAMED, STEP = range(4)
+RETRY = 4
+
+_STATUSES = {status.value: status for status in Status}
+
+
+class Welcome(NamedTuple):
+    cluster_id: str
+    client_id: bytes
+    cluster_time: int
+    others: list[str]
+
+
+class Result(NamedTuple):
+    """A value, or else a failure's message."""
+
+    status: Status
+    value: Any
+
+
+def frame(frame_type: int, body: bytes = b"", more_bytes: int = 0) -> bytes:
+    """A frame, or the start of one whose last `more_bytes` are sent separately."""
+    return (1 + len(body) + more_bytes).to_bytes(4, "little") + BYTE[frame_type] + body
+
+
+def hello(token: str) -> bytes:
+    return frame(HELLO, b"MSTR" + varint(VERSION) + text(token))
+
+
+def call_head(
+    request_id: int, flags: int, namespace: int, wait_limit_millis: int, identity: bytes, operation_bytes: int
+) -> bytes:
+    """All of a call's frame that comes before its operation."""
+    body = b"".join((varint(request_id), BYTE[flags], varint(namespace), varint(wait_limit_millis + 1), identity))
+    return frame(CALL, body, operation_bytes)
+
+
+def numbered(client: bytes, sequence: int, floor: int) -> bytes:
+    """The identity of a call by a generated id, which a stamp must follow, or by an encoded name."""
+    return client + varint(sequence) + varint(sequence - floor)
+
+
+def target(type_name: str, object_name: str) -> bytes:
+    return name("a type's name", type_name) + name("an object's name", object_name)
+
+
+def operation(encoded_target: bytes, method: str, arguments: tuple[object, ...]) -> bytes:
+    return values.encode(arguments, encoded_target + _method_name(method))
+
+
+def describe(encoded_operation: bytes) -> str:
+    """Such as "counter trees add"."""
+    reader = Reader(encoded_operation)
+    return f"{reader.text()} {reader.text()} {reader.text()}"
+
+
+def read_welcome(reader: Reader) -> Welcome:
+    version = reader.varint()
+    if version != VERSION:
+        raise MalformedError(f"version {version}, not {VERSION}")
+    cluster_id, client_id, cluster_time = reader.text(), bytes(reader.raw(16)), reader.varint()
+    return Welcome(cluster_id, client_id, cluster_time, [reader.text() for _ in range(reader.varint())])
+
+
+def read_result(reader: Reader, numpy: Any) -> Result:
+    code = reader.byte()
+    if code not in _STATUSES:
+        raise MalformedError(f"unknown status {code}")
+    return Result(_STATUSES[code], reader.rest_as_text() if code else values.read(reader, numpy))
+
+
+@lru_cache(maxsize=256)
+def _method_name(method: str) -> bytes:
+    return name("a method's name", method)

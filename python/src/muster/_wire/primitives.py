@@ -1,0 +1,100 @@
+"""Varints, blobs and texts, and the limits on their sizes."""
+
+from __future__ import annotations
+
+from typing import Union
+
+from .._errors import DidNotHappenError, Status
+
+Bytes = Union[bytes, bytearray, memoryview]
+
+MAX_PAYLOAD_BYTES = (16 << 20) + (64 << 10)
+MAX_FRAME_BYTES = MAX_PAYLOAD_BYTES + (8 << 10)
+MAX_NAME_BYTES = 1024
+MAX_VECTOR_LENGTH = 2 << 20
+MAX_NESTING = 32
+
+BYTE = [bytes([value]) for value in range(256)]
+
+
+class MalformedError(Exception):
+    """The bytes are not Muster's protocol."""
+
+
+def varint(value: int) -> bytes:
+    if value < 0x80:
+        return BYTE[value]
+    groups = []
+    while value >= 0x80:
+        groups.append(value & 0x7F | 0x80)
+        value >>= 7
+    groups.append(value)
+    return bytes(groups)
+
+
+def blob(data: bytes) -> bytes:
+    return varint(len(data)) + data
+
+
+def text(value: str) -> bytes:
+    return blob(value.encode())
+
+
+def name(what: str, value: str) -> bytes:
+    if not isinstance(value, str):
+        raise TypeError(f"{what} must be a str, not {type(value).__name__}")
+    data = value.encode()
+    if not 0 < len(data) <= MAX_NAME_BYTES:
+        raise ValueError(f"{what} must be 1 to {MAX_NAME_BYTES} bytes, not {len(data)}")
+    return blob(data)
+
+
+def bad_argument(message: str) -> DidNotHappenError:
+    return DidNotHappenError(Status.BAD_ARGUMENT, message)
+
+
+def check_size(what: str, size: int, limit: int) -> None:
+    if size > limit:
+        raise DidNotHappenError(Status.TOO_LARGE, f"{what} is {size}, over the limit of {limit}")
+
+
+class Reader:
+    """Reads one frame without copying it. Reading past its end raises MalformedError."""
+
+    __slots__ = ("_data", "_position")
+
+    def __init__(self, data: Bytes) -> None:
+        self._data = memoryview(data)
+        self._position = 0
+
+    def byte(self) -> int:
+        position = self._position
+        self._position = position + 1
+        try:
+            return self._data[position]
+        except IndexError:
+            raise MalformedError("a frame ends too soon") from None
+
+    def varint(self) -> int:
+        data, position = self._data, self._position
+        value = shift = 0
+        for group in data[position : position + 10]:
+            value |= (group & 0x7F) << shift
+            shift += 7
+            if group < 0x80:
+                self._position = position + shift // 7
+                return value
+        raise MalformedError("a varint does not end")
+
+    def raw(self, count: int) -> memoryview:
+        start = self._position
+        end = self._position = start + count
+        if end > len(self._data):
+            raise MalformedError(f"needed {count} bytes, but {len(self._data) - start} are left")
+        return self._data[start:end]
+
+    def text(self) -> str:
+        return str(self.raw(self.varint()), "utf-8", "replace")
+
+    def rest_as_text(self) -> str:
+        return str(self._data[self._position :], "utf-8", "replace")

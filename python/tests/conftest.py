@@ -1,0 +1,113 @@
+import contextlib
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from proxy import Proxy
+
+import muster
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def command(*arguments):
+    return subprocess.run([ROOT / "muster", *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def python(*arguments):
+    """Starts an interpreter that imports the same `muster` as the tests."""
+    environment = {**os.environ, "PYTHONPATH": str(Path(muster.__file__).parents[1])}
+    return subprocess.Popen([sys.executable, *map(str, arguments)], env=environment, stdout=subprocess.PIPE, text=True)
+
+
+def output_of(process):
+    output, _ = process.communicate(timeout=120)
+    assert process.returncode == 0
+    return output
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.002)
+
+
+@contextlib.contextmanager
+def fails_with(kind, status):
+    with pytest.raises(kind) as caught:
+        yield
+    assert caught.value.status is status
+
+
+def free_ports(count):
+    """The first of `count` in a row, below those that the system gives to outgoing connections."""
+    for first in random.sample(range(13300, 13400 - count, count), 20):
+        with contextlib.ExitStack() as held, contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+    raise OSError("no free ports")
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder = folder
+        self.port = free_ports(3)
+        self.nodes = [f"127.0.0.1:{self.port + index}" for index in range(3)]
+
+    def start(self):
+        command("local", "start", "--dir", self.folder, "--nodes", 3, "--port", self.port)
+
+    def primary_of(self, name):
+        return json.loads(command("where", name, "--json", "--cluster", ",".join(self.nodes)))["primary"]
+
+    def signal(self, node, number=signal.SIGKILL):
+        os.kill(int((self.folder / f"node-{self.nodes.index(node)}" / "pid").read_text().split()[0]), number)
+
+
+def running_cluster(folder):
+    cluster = Cluster(folder / "cluster")
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        command("local", "stop", "--dir", cluster.folder)
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    yield from running_cluster(tmp_path_factory.mktemp("shared"))
+
+
+@pytest.fixture
+def doomed_cluster(tmp_path):
+    yield from running_cluster(tmp_path)
+
+
+@pytest.fixture
+def run(cluster, monkeypatch):
+    """The token of a fresh namespace, in the cluster that clients reach by default."""
+    monkeypatch.setenv("MUSTER_CLUSTER", ",".join(cluster.nodes))
+    with muster.Client() as driver:
+        return driver.namespaces.create(uuid.uuid4().hex).token
+
+
+@pytest.fixture
+def client(run):
+    with muster.Client(namespace=run) as client:
+        yield client
+
+
+@pytest.fixture
+def proxy(cluster):
+    with Proxy(cluster.nodes[0]) as proxy:
+        yield proxy

@@ -1,0 +1,60 @@
+import asyncio
+import contextlib
+import threading
+
+
+class Proxy:
+    """Stands between clients and a node, to end TLS, lose or split replies, and cut connections."""
+
+    def __init__(self, node, tls=None):
+        self.lose_replies = False
+        self.piece_bytes = 1 << 16
+        self.sent = bytearray()
+        self._node = node.split(":")
+        self._writers = []
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever)
+        self._thread.start()
+        self._server = self._run(asyncio.start_server(self._serve, "127.0.0.1", 0, ssl=tls))
+        self.address = f"127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self._loop.call_soon_threadsafe(self._server.close)
+        self.cut()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    def cut(self):
+        async def abort_all():
+            while self._writers:
+                self._writers.pop().transport.abort()
+            await asyncio.sleep(0.01)
+            self.lose_replies = False
+
+        self._run(abort_all())
+
+    def inject(self, frame):
+        """Sends a frame to the newest client as if the node had."""
+        self._loop.call_soon_threadsafe(self._writers[-1].write, frame)
+
+    def _run(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
+
+    async def _serve(self, from_client, to_client):
+        from_node, to_node = await asyncio.open_connection(*self._node)
+        self._writers += to_node, to_client
+        await asyncio.gather(self._pump(from_client, to_node, False), self._pump(from_node, to_client, True))
+
+    async def _pump(self, reader, writer, replies):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(self.piece_bytes):
+                if not replies:
+                    self.sent += data
+                if not (replies and self.lose_replies):
+                    writer.write(data)
+                    await writer.drain()
+                    await asyncio.sleep(0.001 if self.piece_bytes < 10 else 0)

@@ -1,0 +1,174 @@
+import asyncio
+import contextlib
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import ROOT, eventually, fails_with, output_of, python
+
+import muster
+from muster import DidNotHappenError, OutcomeUnknownError, Status
+
+
+def test_a_thread_at_a_barrier_does_not_hold_up_others(client):
+    barrier = client.barrier("b", 2)
+    with ThreadPoolExecutor(9) as pool:
+        waiting = pool.submit(barrier.wait)
+        eventually(lambda: barrier.status()["waiting"] == 1)
+        assert sorted(pool.map(client.counter("c").add, [1] * 2000)) == list(range(1, 2001))
+        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+            client.with_deadline(0.05).value("never").wait()
+        assert client.value("large").set(bytes(16 << 20)) is None
+        assert not waiting.done()
+        assert barrier.wait() == waiting.result() == 0
+
+
+def test_closing_wakes_every_waiting_thread(client):
+    barrier = client.barrier("b", 4)
+    with ThreadPoolExecutor(3) as pool:
+        waits = [pool.submit(barrier.wait) for _ in range(3)]
+        eventually(lambda: barrier.status()["waiting"] == 3)
+        client.close()
+        assert all(isinstance(wait.exception(), OutcomeUnknownError) for wait in waits)
+    with fails_with(DidNotHappenError, Status.NOT_SENT):
+        barrier.status()
+
+
+def test_a_wait_limit_withdraws_but_a_deadline_leaves_the_arrival_to_resume(client, run):
+    barrier = client.barrier("b", 2)
+    with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+        barrier.wait(limit=0.02)
+    assert barrier.status()["waiting"] == 0
+    for _ in range(2):
+        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+            client.with_deadline(0.2).barrier("b", 2).wait()
+    assert barrier.status()["waiting"] == 1
+    with muster.Client(namespace=run) as other:
+        assert other.barrier("b", 2).wait() == 0
+    assert barrier.wait() == 0
+
+
+@contextlib.contextmanager
+def interrupted_after(seconds):
+    previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, seconds)
+        yield
+    except KeyboardInterrupt:
+        return
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous)
+
+
+def test_an_interrupted_wait_is_resumed(client):
+    client.ready()
+    with interrupted_after(0.1):
+        client.queue("q").take()
+    client.queue("q").put("item")
+    assert client.queue("q").take(limit=5) == "item"
+
+
+def test_interrupts_at_any_moment_double_nothing(client):
+    counter = client.counter("c")
+    results, begun = [], 0
+    for attempt in range(300):
+        with interrupted_after(0.001 + attempt * 7e-6):
+            while True:
+                begun += 1
+                results.append(counter.add())
+    assert len(set(results)) == len(results) <= counter.add() - 1 <= begun
+
+
+def test_s2_forked_children_share_no_socket_or_id(run):
+    program = f"""
+import multiprocessing, muster
+client = muster.Client(namespace={run!r})
+named = muster.Client(namespace={run!r}, name="parent")
+assert named.counter("n").add() == client.counter("c").add() == 1
+
+def child(index):
+    taken = [client.counter("c").add() for _ in range(100)]
+    client.close()
+    try:
+        named.counter("n").add()
+    except RuntimeError:
+        return taken
+
+with multiprocessing.get_context("fork").Pool(4, maxtasksperchild=1) as pool:
+    children = pool.map_async(child, range(4))
+    taken = [client.counter("c").add() for _ in range(100)] + sum(children.get(), [])
+assert sorted(taken) == list(range(2, 502))
+assert named.counter("n").add() == 2
+"""
+    output_of(python("-c", program))
+
+
+def test_s2_after_a_jump_of_the_wall_clock_a_dead_connections_id_is_not_used(proxy, run, monkeypatch):
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as client:
+        client.counter("c").add()
+        proxy.lose_replies = True
+        monkeypatch.setattr("muster._net.driver.time", lambda: time.time() + 60)
+        with fails_with(DidNotHappenError, Status.NOT_SENT):
+            client.with_deadline(0.1).counter("c").add()
+        proxy.cut()
+        assert client.counter("c").add() == 2
+
+
+def test_tasks_share_one_client_across_loops(run):
+    client = muster.AsyncClient(namespace=run)
+
+    async def work():
+        assert await asyncio.gather(*(client.barrier("b", 500).wait() for _ in range(500))) in ([0] * 500, [1] * 500)
+        await asyncio.gather(*(client.map("m").set(str(key), bytes([key]) * (1 << 20)) for key in range(8)))
+        assert await client.map("m").get("7") == b"\7" * (1 << 20)
+        return await asyncio.gather(*(client.counter("c").add() for _ in range(1000)))
+
+    assert sorted(asyncio.run(work()) + asyncio.run(work())) == list(range(1, 2001))
+    client.close()
+
+
+@pytest.mark.parametrize("name", [None, "worker"])
+def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
+    for item in range(100):
+        client.queue("q").put(item)
+
+    async def take_all():
+        taken = []
+        async with muster.AsyncClient(namespace=run, name=name) as taker:
+            for attempt in range(100):
+                take = asyncio.ensure_future(taker.queue("q").take())
+                for _ in range(attempt % 5):
+                    await asyncio.sleep(0)
+                    time.sleep(0.002)
+                taken.append(await taker.queue("q").take(limit=5) if await was_cancelled(take) else take.result())
+        return taken
+
+    async def was_cancelled(task):
+        task.cancel()
+        await asyncio.wait([task])
+        return task.cancelled()
+
+    assert asyncio.run(take_all()) == list(range(100))
+
+
+def test_s1_the_lambda_handler_survives_being_killed_rerun_and_duplicated(client, run):
+    batches = 2000
+
+    def invoke(task):
+        event = {"run": run, "task": task, "tasks": 2, "batches": batches}
+        return python(ROOT / "python/examples/lambda_handler.py", json.dumps(event))
+
+    for claimed in (15, 150, 400):
+        with invoke(0) as doomed:
+            eventually(lambda: client.counter("next-batch").get() >= claimed)  # noqa: B023
+            doomed.kill()
+        assert doomed.returncode == -signal.SIGKILL
+    first, duplicate, second = (json.loads(output_of(process)) for process in [invoke(0), invoke(0), invoke(1)])
+
+    assert first == duplicate == json.loads(output_of(invoke(0)))
+    assert sorted(first["batches"] + second["batches"]) == list(range(batches))
+    expected = [sum(batch % (position + 2) for batch in range(batches)) for position in range(16)]
+    assert first["histogram"] == second["histogram"] == client.map("stats").get("histogram").tolist() == expected

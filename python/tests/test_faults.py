@@ -1,0 +1,158 @@
+import asyncio
+import signal
+import socket
+import ssl
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import eventually, fails_with
+from proxy import Proxy
+
+import muster
+from muster import DidNotHappenError, OutcomeUnknownError, Status
+from muster._wire import frames
+
+
+def through(proxy, run, **settings):
+    return muster.Client(proxy.address, nodes="only-given", namespace=run, **settings)
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda fault: fault.name)
+def test_e1_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, fault):
+    primary = doomed_cluster.primary_of("c")
+    results, stop = [], threading.Event()
+
+    def increment(client):
+        while not stop.is_set():
+            results.append(client.counter("c").add())
+
+    async def increment_in_tasks(node):
+        async def task():
+            while not stop.is_set():
+                results.append(await client.counter("c").add())
+
+        async with muster.AsyncClient(node, nodes="prefer-given") as client:
+            await asyncio.gather(*(task() for _ in range(16)))
+
+    clients = [muster.Client(node, nodes="prefer-given") for node in doomed_cluster.nodes]
+    clients.append(muster.Client(primary, nodes="prefer-given", name="named"))
+    at_primary = clients[doomed_cluster.nodes.index(primary)]
+    with ThreadPoolExecutor(16) as pool:
+        try:
+            waiting = pool.submit(at_primary.with_deadline(90).barrier("{c}b", 2).wait)
+            workers = [pool.submit(increment, client) for client in clients * 2]
+            workers += [pool.submit(asyncio.run, increment_in_tasks(node)) for node in doomed_cluster.nodes]
+            eventually(lambda: len(results) > 3000 and at_primary.barrier("{c}b", 2).status()["waiting"] == 1)
+            doomed_cluster.signal(primary, fault)
+            eventually(lambda: at_primary.node not in (primary, None))
+            before = len(results)
+            eventually(lambda: len(results) > before + 3000)
+            assert at_primary.barrier("{c}b", 2).status()["waiting"] == 1
+            assert clients[-1].step("arrive").barrier("{c}b", 2).wait() == waiting.result() == 0
+        finally:
+            stop.set()
+            if fault == signal.SIGSTOP:
+                doomed_cluster.signal(primary, signal.SIGCONT)
+    for worker in workers:
+        worker.result()
+    assert sorted(results) == list(range(1, at_primary.counter("c").get() + 1))
+    for client in clients:
+        client.close()
+
+
+@pytest.mark.parametrize("ending", ["cut", "garbage"])
+def test_e1_a_call_whose_reply_was_lost_returns_its_original_result(client, proxy, run, ending):
+    with through(proxy, run) as worker, ThreadPoolExecutor(1) as pool:
+        worker.ready()
+        proxy.lose_replies = True
+        result = pool.submit(worker.counter("c").add)
+        eventually(lambda: client.counter("c").get() == 1)
+        client.counter("c").add(10)
+        proxy.lose_replies = False
+        if ending == "cut":
+            proxy.cut()
+        else:
+            proxy.inject(b"HTTP/1.1 400 Bad Request\r\n")
+        assert result.result() == 1
+    assert client.counter("c").get() == 11
+
+
+def test_a_client_told_to_move_on_leaves_a_node_that_still_answers(proxy, run):
+    with muster.Client(proxy.address, nodes="prefer-given", namespace=run) as worker:
+        worker.ready()
+        proxy.inject(frames.frame(frames.MOVE_ON))
+        results = []
+        eventually(lambda: results.append(worker.counter("c").add()) or worker.node != proxy.address)
+        assert results == list(range(1, len(results) + 1))
+
+
+def test_a_named_client_must_repeat_a_call_whose_outcome_is_unknown(proxy, run):
+    with through(proxy, run, name="worker") as worker:
+        worker.ready()
+        proxy.lose_replies = True
+        with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+            worker.with_deadline(0.1).counter("c").add(5)
+        proxy.cut()
+        with fails_with(DidNotHappenError, Status.CONFLICT):
+            worker.counter("c").add(6)
+        assert (worker.counter("c").add(5), worker.counter("c").add(6)) == (5, 11)
+
+
+def test_a_rerun_that_differs_is_refused(run):
+    with muster.Client(namespace=run, name="worker") as first, muster.Client(namespace=run, name="worker") as second:
+        first.counter("c").add(1)
+        with fails_with(DidNotHappenError, Status.CONFLICT):
+            second.counter("c").add(2)
+        assert second.with_sequence(1).counter("c").add(1) == 1
+
+
+def test_frames_may_arrive_in_any_pieces(proxy, run):
+    proxy.piece_bytes = 3
+    with through(proxy, run) as client:
+        assert [client.queue("q").put("x" * size) for size in range(4)] == [1, 2, 3, 4]
+        assert [client.queue("q").take() for _ in range(4)] == ["", "x", "xx", "xxx"]
+
+
+def test_a_call_that_reached_no_node_did_not_happen():
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        client = muster.Client(f"127.0.0.1:{closed.getsockname()[1]}", deadline=0.2)
+        with client, pytest.raises(DidNotHappenError, match=r"counter c add did not happen.*refused"):
+            client.counter("c").add()
+
+
+def test_the_token_is_sent_and_its_refusal_is_final(proxy, run, monkeypatch):
+    monkeypatch.setenv("MUSTER_TOKEN", "wrong")
+    proxy.lose_replies = True
+    with through(proxy, run) as client, ThreadPoolExecutor(1) as pool:
+        result = pool.submit(client.counter("c").add)
+        eventually(lambda: proxy.sent == frames.hello("wrong"))
+        proxy.inject(frames.frame(frames.GOODBYE, bytes([Status.DENIED]) + b"the token is missing or wrong"))
+        for call in (result.result, client.ready):
+            with fails_with(DidNotHappenError, Status.DENIED):
+                call()
+
+
+def test_tls_verifies_the_node_and_carries_large_calls(cluster, run, tmp_path):
+    key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
+    request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=DNS:localhost"
+    subprocess.run([*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    settings = {"nodes": "only-given", "namespace": run, "tls": certificate}
+    large = bytes(range(256)) * 40_000
+
+    async def read(address):
+        async with muster.AsyncClient(address, **settings) as client:
+            return await asyncio.gather(*(client.value(name).get() for name in ["v", "unset"] * 2))
+
+    with Proxy(cluster.nodes[0], context) as proxy:
+        by_name = proxy.address.replace("127.0.0.1", "localhost")
+        with muster.Client(by_name, **settings) as client:
+            client.value("v").set(large)
+            assert client.value("v").get() == large
+        assert asyncio.run(read(by_name)) == [large, None] * 2
+        with muster.Client(proxy.address, **settings) as client, fails_with(DidNotHappenError, Status.DENIED):
+            client.ready()

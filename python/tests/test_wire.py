@@ -1,0 +1,142 @@
+import json
+import struct
+from array import array
+
+import numpy
+import pytest
+from conftest import ROOT, fails_with
+
+from muster import DidNotHappenError, Sparse, Status
+from muster._engine.calls import Call, GeneratedId
+from muster._engine.request import Options, Request
+from muster._wire import frames, primitives, values
+from muster._wire.primitives import MalformedError, Reader
+
+VECTORS = json.loads((ROOT / "docs/protocol-vectors.json").read_text(encoding="utf-8"))
+MODULES = pytest.mark.parametrize("module", [numpy, None], ids=["numpy", "array"])
+
+
+def build(spec, module=None):
+    def vector(code, items):
+        return module.array(items, code) if module else array(code, items)
+
+    if isinstance(spec, list):
+        return [build(item, module) for item in spec]
+    if not isinstance(spec, dict):
+        return spec
+    [(kind, body)] = spec.items()
+    return {
+        "double": lambda: float(body),
+        "bytes": lambda: bytes.fromhex(body),
+        "longs": lambda: vector("q", body),
+        "doubles": lambda: vector("d", body),
+        "sparse_longs": lambda: Sparse(body[0], vector("q", body[1]), vector("q", body[2])),
+        "sparse_doubles": lambda: Sparse(body[0], vector("q", body[1]), vector("d", body[2])),
+        "map": lambda: {key: build(item, module) for key, item in body.items()},
+    }[kind]()
+
+
+@MODULES
+@pytest.mark.parametrize("case", VECTORS["values"], ids=lambda case: case["hex"][:24])
+def test_value_vectors(case, module):
+    encoded = bytes.fromhex(case["hex"])
+    value = build(case["value"], module)
+    assert values.encode([value]) == encoded
+    decoded = values.read(Reader(encoded), module)
+    assert type(decoded) is type(value)
+    assert values.encode([decoded]) == encoded
+
+
+@pytest.mark.parametrize("encoded", VECTORS["malformed_values"])
+def test_malformed_value_vectors(encoded):
+    with pytest.raises(MalformedError):
+        values.read(Reader(bytes.fromhex(encoded)), None)
+
+
+def call_frame(case):
+    operation = frames.operation(frames.target(*case["object"]), case["method"], tuple(build(case["arguments"])))
+    step = primitives.name("a step", case["step"]) if "step" in case else None
+    identity = {"unrecorded": "none", "generated": "generated", "named": "program order", "step": "explicit"}
+    call = Call(identity[case["kind"]], Request("change", Options(None, None, step, case.get("sequence")), operation))
+    call.request_id, call.retry = case["request_id"], case["retry"]
+    if case["wait_limit"] >= 0:
+        call.wait_limit_at = case["wait_limit"] / 1000
+    if "id" in case:
+        call.id, call.stamp = GeneratedId(bytes.fromhex(case["id"])), case["stamp"]
+        call.id.floor = case["floor"]
+    return call.head(case["namespace"], primitives.text(case.get("client", "")), case.get("floor"), 0) + operation
+
+
+@pytest.mark.parametrize("case", VECTORS["calls"], ids=lambda case: case["kind"])
+def test_call_vectors(case):
+    assert call_frame(case).hex() == case["hex"]
+
+
+def test_handshake_vectors():
+    hello, welcome = VECTORS["hello"], VECTORS["welcome"]
+    assert frames.hello(hello["token"]).hex() == hello["hex"]
+    expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["others"]
+    assert frames.read_welcome(Reader(bytes.fromhex(welcome["hex"])[5:])) == expected
+
+
+@pytest.mark.parametrize("case", VECTORS["replies"], ids=lambda case: case["status"])
+def test_reply_vectors(case):
+    reader = Reader(bytes.fromhex(case["hex"])[5:])
+    assert (reader.varint(), reader.varint()) == (case["request_id"], case["cluster_time"])
+    assert frames.read_result(reader, None) == (Status[case["status"]], case["result"])
+
+
+def test_status_vectors():
+    assert {status.name: status.value for status in Status} == VECTORS["statuses"]
+
+
+@pytest.mark.parametrize(
+    ("value", "same"),
+    [
+        (numpy.arange(10, dtype=">i4")[::-3], array("b", [9, 6, 3, 0])),
+        (numpy.arange(6.0)[::2], array("f", [0, 2, 4])),
+        (numpy.array([0.5], "float16"), array("d", [0.5])),
+        (numpy.array([True, False]), array("Q", [1, 0])),
+        (numpy.array([2**63 - 1], "uint64"), array("l", [2**63 - 1])),
+        ([numpy.int8(-3), numpy.float32(0.5), numpy.bool_(True)], (-3, 0.5, True)),
+        (memoryview(b"abcd")[::2], bytearray(b"ac")),
+        (struct.unpack("<d", b"\xff" * 8)[0], float("nan")),
+    ],
+)
+def test_equal_values_are_equal_bytes(value, same):
+    assert values.encode([value]) == values.encode([same])
+
+
+def endless_list():
+    items = []
+    items.append(items)
+    return items
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        2**63,
+        "\ud800",
+        {1: 2},
+        {1},
+        endless_list(),
+        numpy.zeros((2, 2)),
+        numpy.array([1j]),
+        numpy.ma.array([1, 2], mask=[0, 1]),
+        numpy.array([2**63], "uint64"),
+        array("Q", [2**63]),
+        Sparse(5, array("q", [1, 2]), array("q", [1])),
+        Sparse(5, [1], [1]),
+    ],
+    ids=lambda value: type(value).__name__,
+)
+def test_a_value_that_would_not_survive_is_refused(value):
+    with fails_with(DidNotHappenError, Status.BAD_ARGUMENT):
+        values.encode([value])
+
+
+@pytest.mark.parametrize("value", [bytes(17 << 20), numpy.zeros((2 << 20) + 1, "u1")], ids=["bytes", "vector"])
+def test_a_value_over_the_limit_is_refused(value):
+    with fails_with(DidNotHappenError, Status.TOO_LARGE):
+        values.encode([value])
