@@ -196,8 +196,8 @@ public final class ClusterHealth {
                         && (!replicas.containsKey(voter) || replicas.get(voter).lost()))
                 .toList();
         long answering = voters.stream().filter(answers::containsKey).count();
-        String force =
-                "`muster force-recovery " + group + "` goes on with what is left, and may lose acknowledged calls";
+        String force = "`muster force-recovery " + group
+                + " --accept-data-loss` goes on with what is left, and may lose acknowledged calls";
         String advice;
         if (2 * answering <= voters.size()) {
             advice = "Too few of its replicas are running. Start " + addresses(waitingFor) + ".";

@@ -247,6 +247,11 @@ public final class ClusterMap {
         return out.toArray();
     }
 
+    /** The version that these changes lead to. */
+    static long versionOf(byte[] changes) {
+        return readHeader(new ByteReader(changes)).version();
+    }
+
     /** The newer map; or this one, if the changes are stale, start past this version or are another cluster's. */
     ClusterMap withChanges(byte[] changes) {
         ByteReader in = new ByteReader(changes);

@@ -69,8 +69,7 @@ final class Directory implements LiveObject {
         try {
             switch (call.method()) {
                 case "map" -> call.complete(Values.result(map == null ? null : map.encode()));
-                case CHANGES ->
-                    call.complete(Values.result(map == null ? null : map.changesSince(in.integer("VERSION"))));
+                case CHANGES -> call.complete(Values.result(changesSince(in.integer("VERSION"))));
                 case SEED -> seed(ClusterMap.decode(in.bytes("MAP")), call);
                 case "join" -> join(readMember(in), call);
                 case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
@@ -119,8 +118,13 @@ final class Directory implements LiveObject {
         return BYTES_PER_ENTRY * (entries + earlyJoins.size());
     }
 
+    /** Null asks for a seed. A node knows more than the directory only at the start, or after a forced recovery. */
+    private byte @Nullable [] changesSince(long version) {
+        return map == null || map.version() < version ? null : map.changesSince(version);
+    }
+
     private void seed(ClusterMap first, Invocation call) {
-        if (map == null) {
+        if (map == null || map.version() < first.version()) {
             map = first;
             earlyJoins.forEach((waiter, member) -> call.wake(waiter, admit(member)));
             earlyJoins.clear();

@@ -17,6 +17,7 @@ final class Steward {
     private final Errand reading;
     private final Errand deciding;
     private long readAtIndex = -1;
+    private long publishedVersion;
     private long awaitedVersion;
     private long steppedVersion;
     private long nextStepMillis;
@@ -31,12 +32,13 @@ final class Steward {
 
     void tick(long appliedIndex, long now) {
         drops.tick(gossip.map(), appliedIndex);
-        if (appliedIndex != readAtIndex && reading.isFree()) {
+        boolean current = gossip.map().version() == publishedVersion;
+        if ((appliedIndex != readAtIndex || !current) && reading.isFree()) {
             reading.read(Directory.CHANGES, List.of(gossip.map().version()), changes -> publish(changes, appliedIndex));
         }
         ClusterMap map = gossip.map();
         boolean due = now >= nextStepMillis || map.version() != steppedVersion || planner.isDrafting();
-        if (due && readAtIndex >= 0 && map.version() >= awaitedVersion && deciding.isFree()) {
+        if (due && current && map.version() >= awaitedVersion && deciding.isFree()) {
             nextStepMillis = now + IDLE_STEP_MILLIS;
             steppedVersion = map.version();
             Planner.Decision decision = planner.step(map, now);
@@ -54,6 +56,7 @@ final class Steward {
         if (changes instanceof byte[] bytes) {
             readAtIndex = appliedIndex;
             gossip.adopt(bytes);
+            publishedVersion = ClusterMap.versionOf(bytes);
             // Every node stores each version that is published, so a large cluster gets fewer and larger steps.
             reading.pause(gossip.map().membersAndRemoved().size());
         } else {

@@ -150,11 +150,11 @@ final class FakeCluster {
         return groups.lastEntry().getValue();
     }
 
-    void restoreDirectoryFromImage() {
+    GroupState copyOfDirectory() {
         GroupState.Image image = directory().state.freeze();
         GroupState.Restorer restorer = states.restorer();
         Stream.generate(image::nextChunk).takeWhile(chunk -> chunk != null).forEach(restorer::add);
-        directory().state = restorer.finish();
+        return restorer.finish();
     }
 
     ClusterMap newestMap() {

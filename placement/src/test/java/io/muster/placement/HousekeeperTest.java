@@ -2,6 +2,7 @@ package io.muster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.state.GroupState;
 import io.muster.state.Slots;
 import java.util.List;
 import java.util.Map;
@@ -90,6 +91,23 @@ class HousekeeperTest {
         cluster.runUntilHealthy();
 
         assertThat(cluster.copies).isZero();
+    }
+
+    @Test
+    void m5_aDirectoryForcedBackToAnOldStateTakesTheNewestMapFromTheNodes() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        cluster.run(1_000);
+        GroupState old = cluster.copyOfDirectory();
+        cluster.join();
+        cluster.join();
+        cluster.runUntilHealthy();
+
+        cluster.directory().state = old;
+        cluster.directory().term++;
+        cluster.run(1_000);
+
+        assertThat(cluster.join()).isEqualTo(5);
+        cluster.runUntilHealthy();
     }
 
     @Test

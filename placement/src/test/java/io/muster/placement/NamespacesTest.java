@@ -117,7 +117,7 @@ class NamespacesTest {
         cluster.call(NAMESPACES, "create", "going");
         cluster.begin(NAMESPACES, "drop", "going");
 
-        cluster.restoreDirectoryFromImage();
+        cluster.directory().state = cluster.copyOfDirectory();
 
         cluster.runUntil(() -> statuses(2).stream().allMatch(Status.NO_NAMESPACE::equals));
         assertThat(cluster.call(NAMESPACES, "create", "next")).isEqualTo(3L);
