@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A local cluster whose processes and folder go when it is closed, or when this process is told to end. */
@@ -26,12 +25,9 @@ final class TemporaryCluster implements AutoCloseable {
         }
         try {
             if (LocalCluster.existsIn(folder)) {
-                LocalCluster.open(folder).close();
-            }
-            try (Stream<Path> paths = Files.walk(folder)) {
-                for (Path path : paths.toList().reversed()) {
-                    Files.delete(path);
-                }
+                LocalCluster.open(folder).delete();
+            } else {
+                folder.toFile().delete(); // Creation failed, and that is the error to report.
             }
             folder = null;
         } catch (IOException e) {
