@@ -44,7 +44,7 @@ final class KeyTree {
         if (depth == 0) {
             return branch ? 1 : 0;
         }
-        long sum = keys.length + values.length;
+        long sum = (long) keys.length + values.length;
         if (depth > 1 && values.length <= FEW_VALUES) {
             for (Object value : values) {
                 sum += value instanceof long[] longs && longs.length > 0
