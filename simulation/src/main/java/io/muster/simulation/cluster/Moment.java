@@ -5,6 +5,7 @@ public enum Moment {
     STARTED("node started"),
     /** A term, a vote or the progress of a recovery. */
     RECORD_SAVED("replica record saved"),
+    ENTRY_LOGGED("entry logged"),
     LOG_CUT_BACK("log cut back"),
     SNAPSHOT_BEGUN("snapshot begun"),
     SNAPSHOT_ADOPTED("snapshot adopted"),

@@ -6,6 +6,7 @@ import static io.muster.simulation.kernel.Time.MILLISECOND;
 import io.muster.node.NodeSettings;
 import io.muster.objects.BuiltInTypes;
 import io.muster.placement.ClusterMap;
+import io.muster.placement.HousekeepingSettings;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
 import io.muster.simulation.kernel.Dice;
@@ -50,20 +51,16 @@ public final class Setup {
         setup.wakeDelay = dice.spread(10 * MICROSECOND, 2 * MILLISECOND);
         setup.clockDrift = dice.oneOf(0, 0, 1, 20) / 100.0;
         setup.store = new StoreSettings(dice.spread(2 << 10, 1 << 20), dice.oneOf(0, 2), dice.spread(256, 1 << 20));
-        NodeSettings usual = setup.node;
-        setup.node = new NodeSettings(
-                usual.timing(),
-                usual.stateBytes(),
+        setup.thresholds(
                 dice.spread(256, 1 << 20),
-                dice.chance(0.2) ? dice.spread(512, 64 << 10) : usual.queuedBytes(),
+                dice.chance(0.2) ? dice.spread(512, 64 << 10) : setup.node.queuedBytes(),
                 dice.spread(2 << 10, 1 << 20),
-                usual.diskReserveBytes(),
                 dice.oneOf(500, 5_000),
-                dice.oneOf(2_000, 5_000, 120_000),
-                usual.housekeeping()
-                        .withGraceMillis(dice.oneOf(1_000, 3_000, 30_000))
-                        .withSettleMillis(dice.oneOf(0, 300))
-                        .withMovesPerNode(dice.oneOf(3, 20)));
+                dice.oneOf(2_000, 5_000, 120_000));
+        setup.node = setup.node.withHousekeeping(HousekeepingSettings.defaults()
+                .withGraceMillis(dice.oneOf(1_000, 3_000, 30_000))
+                .withSettleMillis(dice.oneOf(0, 300))
+                .withMovesPerNode(dice.oneOf(3, 20)));
         return setup;
     }
 
@@ -79,8 +76,29 @@ public final class Setup {
         return this;
     }
 
-    public Setup segmentBytes(long bytes) {
+    /** The size of a log file, of the log kept in memory, and of the log on disk that sets off a snapshot. */
+    public Setup logBytes(long bytes) {
         store = store.withSegmentBytes(bytes);
+        return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
+    }
+
+    public Setup forgetAfterMillis(long millis) {
+        return thresholds(
+                node.keptLogBytes(), node.queuedBytes(), node.snapshotAfterBytes(), node.auditMillis(), millis);
+    }
+
+    private Setup thresholds(
+            long keptLogBytes, long queuedBytes, long snapshotAfterBytes, long auditMillis, long forgetAfterMillis) {
+        node = new NodeSettings(
+                node.timing(),
+                node.stateBytes(),
+                keptLogBytes,
+                queuedBytes,
+                snapshotAfterBytes,
+                node.diskReserveBytes(),
+                auditMillis,
+                forgetAfterMillis,
+                node.housekeeping());
         return this;
     }
 

@@ -26,6 +26,7 @@ final class WatchedStore implements Store {
         if (lastIndexByGroup.put(group, index) >= index) {
             moments.accept(Moment.LOG_CUT_BACK);
         }
+        moments.accept(Moment.ENTRY_LOGGED);
         store.append(group, index, term, entry);
     }
 

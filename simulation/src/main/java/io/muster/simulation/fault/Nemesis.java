@@ -63,7 +63,8 @@ public final class Nemesis {
                 return;
             }
             if (dice.chance(ambushShare)) {
-                ambushes.put(dice.pick(List.of(Moment.values())), dice.pick(lots));
+                Moment moment = dice.chance(0.3) ? Moment.ENTRY_LOGGED : dice.pick(List.of(Moment.values()));
+                ambushes.put(moment, dice.pick(lots));
             } else {
                 injector.inject(dice.pick(lots), dice.pick(cluster.members()));
             }

@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Time.SECOND;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
@@ -83,7 +84,9 @@ public final class RandomCalls implements Workload {
             if (result.equals(Result.NO_ANSWER) && !request.isRead()) {
                 mayAbandon--;
             }
-            pauseThenCall(caller);
+            if (result.status() != Status.NO_NAMESPACE || dice.chance(0.7)) {
+                pauseThenCall(caller);
+            }
         });
         if (mayAbandon > 0 && dice.chance(mortality)) {
             mayAbandon -= 3;

@@ -100,7 +100,7 @@ public final class TrainingRun implements Workload {
         run.client().process().pause();
         frozen.add(run);
         world.after(dice.spread(MILLISECOND, SECOND), () -> launch(run.number()));
-        if (dice.chance(0.7)) {
+        if (dropped || dice.chance(0.7)) {
             world.after(dice.spread(100 * MILLISECOND, 10 * SECOND), () -> thaw(run));
         }
     }

@@ -1,0 +1,45 @@
+package io.muster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.fault.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SeedsTest {
+    @Test
+    void aFixedSetOfSeedsKeepsEveryPromiseAndTakesTheRarePaths() {
+        Campaign campaign = Campaign.run(1, 150, Runtime.getRuntime().availableProcessors(), _ -> {});
+
+        assertThat(campaign.violations()).isEmpty();
+        assertThat(campaign.tally().counts().keySet())
+                .containsAll(Stream.of(Fault.values()).map(Fault::description).toList())
+                .containsAll(Stream.of(Moment.values()).map(Moment::description).toList())
+                .contains(
+                        "digests compared",
+                        "died in the middle of a write",
+                        "started on a blank disk",
+                        "started on a damaged log",
+                        "recovered from a lost disk",
+                        "node left the cluster",
+                        "answer SUPERSEDED (unknown)",
+                        "worker run twice at once",
+                        "worker thawed after its namespace had gone",
+                        "training run completed");
+    }
+
+    @Test
+    void aSeedRunsTheSameOnAnyNumberOfThreadsAndWithATrace() {
+        long alone = Campaign.run(1, 6, 1, _ -> {}).traceHash();
+        assertThat(Campaign.run(1, 6, 3, _ -> {}).traceHash()).isEqualTo(alone);
+        assertThat(Campaign.run(2, 6, 3, _ -> {}).traceHash()).isNotEqualTo(alone);
+
+        List<String> trace = new ArrayList<>();
+        assertThat(SeededRun.run(1, trace::add).traceHash())
+                .isEqualTo(SeededRun.run(1, null).traceHash());
+        assertThat(trace).isNotEmpty();
+    }
+}

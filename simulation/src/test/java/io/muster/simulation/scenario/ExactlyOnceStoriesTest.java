@@ -1,0 +1,88 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.Request;
+import org.junit.jupiter.api.Test;
+
+class ExactlyOnceStoriesTest extends Story {
+    private static final Request AWAIT = Request.of("barrier", TAG + "step", "await", 2);
+
+    @Override
+    Setup setup() {
+        return super.setup().forgetAfterMillis(5_000);
+    }
+
+    @Test
+    void e1_aRetryAfterThePrimaryDiedGetsTheOriginalResult() {
+        Answer unheard = callAndLoseTheReply(clientOf(a), ADD);
+        a.crash();
+        assertReturns(send(ADD), 2);
+
+        assertReturns(unheard, 1);
+        assertReturns(send(GET), 2);
+    }
+
+    @Test
+    void e1_alsoWhenEveryReplicaWasRebuiltFromASnapshot() {
+        SimulatedClient client = clientOf(a);
+        Answer unheard = callAndLoseTheReply(client, ADD);
+        client.process().pause();
+        add(200);
+        assertThat(timesReached(Moment.SNAPSHOT_ADOPTED)).isGreaterThan(3);
+        cluster.members().forEach(this::restart);
+
+        client.process().resume();
+        assertReturns(unheard, 1);
+        assertReturns(send(GET), 201);
+    }
+
+    @Test
+    void e2_aRetryAfterItsRecordIsGoneIsRefusedAsUnknown() {
+        SimulatedClient client = clientOf(a);
+        Answer unheard = callAndLoseTheReply(client, ADD);
+        client.process().pause();
+        world.runFor(30 * SECOND);
+
+        client.process().resume();
+        assertThat(resultOf(unheard).status()).isEqualTo(Status.EXPIRED);
+        assertReturns(client.call(ADD), 2);
+    }
+
+    @Test
+    void e6_aJumpOfThePrimarysClockForgetsNobody() {
+        SimulatedClient client = clientOf(a);
+        Answer unheard = callAndLoseTheReply(client, ADD);
+        client.process().pause();
+        a.running().process().jumpClock(600 * MINUTE);
+        add(3);
+
+        client.process().resume();
+        assertReturns(unheard, 1);
+    }
+
+    @Test
+    void e6_norDoesALongTimeWithoutAPrimary() {
+        Answer waiter = send(AWAIT);
+        SimulatedClient client = clientOf(a);
+        Answer unheard = callAndLoseTheReply(client, ADD);
+        client.process().pause();
+        Cut everything = network.drop(_ -> true);
+        world.runFor(MINUTE);
+        everything.heal();
+        add(1);
+
+        client.process().resume();
+        assertReturns(unheard, 1);
+        assertReturns(send(AWAIT), 0);
+        assertReturns(waiter, 0);
+    }
+}

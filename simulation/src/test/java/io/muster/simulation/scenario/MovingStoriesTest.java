@@ -1,0 +1,150 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.node.Seat;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.ReplicaReport;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.Request;
+import io.muster.state.Slots;
+import io.muster.storage.Store;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MovingStoriesTest extends Story {
+    private static final int CHILD = Slots.COUNT / 2;
+
+    @Test
+    void m1_aPrimaryCutOffInTheMiddleOfAMoveMakesNoFurtherChange() {
+        keepAdding(100 * MILLISECOND);
+        replaceEveryNode();
+        within(MINUTE, () -> replicaOn(a).voters().size() == 4);
+        assertThat(replicaOn(a).primary()).isEqualTo(a.id());
+        Cut cut = network.hold(around(a));
+        long version = replicaOn(a).membershipVersion();
+
+        world.runFor(5 * SECOND);
+        assertThat(replicaOn(a).membershipVersion()).isEqualTo(version);
+        cut.heal();
+        untilFoundersHaveLeft();
+        untilHealthy();
+    }
+
+    @Test
+    void m2_aRetryFollowsItsObjectThroughSplitsAndMoves() {
+        SimulatedClient client = cluster.connect("client", null);
+        Answer unheard = callAndLoseTheReply(client, ADD);
+        client.process().pause();
+        cluster.operator().join();
+        within(MINUTE, () -> groupOfObjects() != GROUP);
+        untilHealthy();
+
+        client.process().resume();
+        assertReturns(unheard, 1);
+        assertReturns(send(GET), 1);
+    }
+
+    @Test
+    void m3_waitersKeepTheirArrivalsWhileEveryNodeIsReplaced() {
+        Request await = Request.of("barrier", TAG + "step", "await", 6);
+        List<Answer> waiters = Stream.generate(() -> send(await)).limit(5).toList();
+        replaceEveryNode();
+        untilFoundersHaveLeft();
+        assertThat(waiters).noneMatch(Answer::isGiven);
+
+        assertReturns(send(await), 0);
+        within(100 * MILLISECOND, () -> waiters.stream().allMatch(Answer::isGiven));
+        waiters.forEach(waiter -> assertReturns(waiter, 0));
+    }
+
+    @Test
+    void m4_aChildThatSpeaksBeforeItsSplitIsAppliedKeepsItsData() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        Cut lag = network.hold(packet -> packet.to().equals(c) && packet.lane() == Lane.DATA);
+        within(MINUTE, () -> c.replica(CHILD).isPresent());
+        assertThat(replicaOn(c).end()).isEqualTo(Slots.COUNT);
+        add(1);
+
+        lag.heal();
+        until(c, Moment.SPLIT);
+        c.cutPower();
+        c.start();
+        untilHealthy();
+        assertReturns(send(GET), 2);
+    }
+
+    @Test
+    void m4_aBackupThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, () -> cluster.newestMap().group(GROUP).splitAt() == CHILD);
+        Cut withoutC = network.drop(around(c));
+        until(a, Moment.SPLIT);
+        b.crash();
+
+        withoutC.heal();
+        world.runFor(5 * SECOND);
+        b.start();
+        within(5 * SECOND, () -> replicaOn(b).end() < Slots.COUNT);
+        wipe(a);
+        a.start();
+        assertReturns(send(GET), 1);
+    }
+
+    @Test
+    void m5_aRemovedNodeThatReturnsOnAnOldDiskAnswersNothingStaleAndIsCleanedUp() {
+        add(1);
+        MemoryDisk.Copy old = a.drive().disk().copy();
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        cluster.operator().drain(a);
+        within(MINUTE, () -> !a.isMember());
+        add(1);
+
+        a.drive().disk().restore(old);
+        a.comeOutOfRetirement();
+        assertThat(replicaOn(a).voters()).contains(a.id());
+        assertReturns(cluster.connect("client", null).call(GET), 2);
+        within(MINUTE, () -> !a.isMember());
+    }
+
+    @Test
+    void m6_aNodeKeepsReplicasThatItsMapDoesNotList() {
+        Machine newcomer = cluster.operator().join();
+        within(MINUTE, () -> newcomer.running() != null);
+        ClusterMap stale = newcomer.running().node().map();
+        untilHealthy();
+        List<Integer> held = groupsOn(newcomer);
+        assertThat(held).isNotEmpty().noneMatch(group -> stale.nodesOf(group).contains(newcomer.id()));
+
+        Cut cut = network.drop(around(newcomer));
+        Store store = newcomer.running().store();
+        newcomer.running().execute(() -> new Seat(newcomer.id(), stale).join(store));
+        world.runFor(SECOND);
+        restart(newcomer);
+        world.runFor(20 * SECOND);
+        assertThat(newcomer.running().node().map()).isEqualTo(stale);
+        assertThat(groupsOn(newcomer)).isEqualTo(held);
+
+        cut.heal();
+        untilHealthy();
+    }
+
+    private static List<Integer> groupsOn(Machine machine) {
+        return machine.replicas().stream().map(ReplicaReport::group).toList();
+    }
+}

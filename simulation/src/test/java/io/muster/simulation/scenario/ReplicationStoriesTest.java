@@ -1,0 +1,164 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.cluster.PeerNetwork.oneWay;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationStoriesTest extends Story {
+    @Test
+    void r1_aPrimaryThatWasPausedAnswersNoReadFromItsOldState() {
+        SimulatedClient reader = clientOnlyOf(a);
+        assertReturns(reader.call(GET), 0);
+        Cut cut = network.drop(around(a));
+        Runnable resume = a.pause();
+        assertReturns(clientOf(b).call(ADD), 1);
+
+        Answer read = reader.call(GET);
+        world.runFor(10 * MILLISECOND);
+        resume.run();
+        assertNoAnswerFor(3 * SECOND, read);
+
+        cut.heal();
+        assertReturns(read, 1);
+    }
+
+    @Test
+    void r1_aReadRightAfterEveryoneRestartedSeesTheLastWrite() {
+        add(3);
+        cluster.members().forEach(this::restart);
+        assertReturns(send(GET), 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void r2_aBackupThatCannotHearThePrimaryDoesNotUnseatIt(boolean bothWays) {
+        long term = replicaOn(a).term();
+        Cut cut = network.drop(bothWays ? between(a, c) : oneWay(a, c));
+        world.runFor(10 * SECOND);
+        assertReturns(clientOf(c).call(ADD), 1);
+
+        cut.heal();
+        untilHealthy();
+        assertThat(replicaOn(a).term()).isEqualTo(term);
+    }
+
+    @Test
+    void r2_aPrimaryThatCanSendButNotReceiveIsReplacedOnce() {
+        network.drop(packet -> packet.to().equals(a));
+        within(3 * SECOND, () -> replicaOn(b).primary() > a.id());
+        long term = replicaOn(b).term();
+
+        world.runFor(10 * SECOND);
+        assertReturns(clientOf(b).call(ADD), 1);
+        assertThat(replicaOn(b).term()).isEqualTo(term);
+    }
+
+    @Test
+    void r3_aPrimaryWithAStuckDiskHandsOver() {
+        a.drive().stall(60 * MINUTE);
+        keepAdding(20 * MILLISECOND);
+        within(2 * SECOND, () -> replicaOn(a).primary() > a.id());
+
+        world.runFor(20 * SECOND);
+        assertThat(primary()).isNotEqualTo(a);
+        assertThat(call(ADD).isOk()).isTrue();
+    }
+
+    @Test
+    void r4_anIdleGroupElectsTheBackupThatIsNotBehind() {
+        Cut lag = network.drop(around(b));
+        add(2);
+        world.runFor(5 * SECOND);
+
+        network.drop(around(a));
+        lag.heal();
+        within(2 * SECOND, () -> replicaOn(b).primary() == c.id());
+        assertReturns(clientOf(b).call(GET), 2);
+    }
+
+    @Test
+    void r5_anOldSnapshotThatArrivesLateUndoesNothing() {
+        b.crash();
+        add(200);
+        Cut slowSnapshot = network.hold(oneWay(a, b).and(packet -> packet.lane() == Lane.BULK));
+        b.start();
+        within(5 * SECOND, () -> slowSnapshot.heldPackets() > 0);
+        world.runFor(100 * MILLISECOND);
+        a.crash();
+        add(5);
+        world.runFor(SECOND);
+        long applied = replicaOn(b).appliedIndex();
+
+        slowSnapshot.heal();
+        world.runFor(SECOND);
+        assertThat(replicaOn(b).appliedIndex()).isGreaterThanOrEqualTo(applied);
+        assertReturns(send(GET), 205);
+    }
+
+    @Test
+    void r5_aWriteThatEndsInALaterTermIsNotAcknowledgedToTheOldPrimary() {
+        SimulatedClient writer = clientOnlyOf(a);
+        assertReturns(writer.call(GET), 0);
+        b.drive().stall(MINUTE);
+        Cut fromC = network.drop(between(a, c));
+        Answer add = writer.call(ADD);
+        until(b, Moment.ENTRY_LOGGED);
+        long term = replicaOn(b).term();
+
+        Cut toB = network.drop(oneWay(a, b));
+        a.crash();
+        b.drive().endStall();
+        within(5 * SECOND, () -> replicaOn(b).term() > term);
+        a.start();
+        assertNoAnswerFor(3 * SECOND, add);
+
+        fromC.heal();
+        toB.heal();
+        assertReturns(add, 1);
+    }
+
+    @Test
+    void o1_throughputIsBackRightAfterThePrimaryWasPausedUnderLoad() {
+        IntStream.range(0, 50).forEach(_ -> keepAdding(200 * MILLISECOND));
+        world.runFor(SECOND);
+        long before = addsInOneSecond();
+
+        Runnable resume = a.pause();
+        world.runFor(10 * SECOND);
+        resume.run();
+        world.runFor(3 * SECOND);
+        assertThat(addsInOneSecond()).isGreaterThan(before * 8 / 10);
+    }
+
+    @Test
+    void o3_aBackupBehindTheTrimmedLogRejoinsUnderLoad() {
+        c.crash();
+        IntStream.range(0, 4).forEach(_ -> keepAdding(5 * MILLISECOND));
+        world.runFor(2 * SECOND);
+
+        c.start();
+        within(2 * SECOND, () -> replicaOn(a).lagging().isEmpty());
+        assertThat(timesReached(Moment.REFILL_BEGUN)).isBetween(1L, 3L);
+        assertThat(a.running().store().logBytes()).isLessThan(20 * LOG_BYTES);
+    }
+
+    private long addsInOneSecond() {
+        long start = call(GET).number();
+        world.runFor(SECOND);
+        return call(GET).number() - start;
+    }
+}
