@@ -36,7 +36,7 @@ final class RecordPage {
 
     long touch(int depth) {
         if (depth == 0) {
-            return cells.length + (references == null ? 0 : references.length);
+            return (long) cells.length + (references == null ? 0 : references.length);
         }
         return cells.length == 0
                 ? 0
