@@ -2,6 +2,7 @@ package io.muster.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.muster.cli.local.LocalCluster;
@@ -16,6 +17,7 @@ import io.muster.protocol.Status;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +111,7 @@ class UnrulyClientsIT {
     }
 
     @Test
-    void halfSentFramesCannotFillTheHeap() throws IOException {
+    void halfSentFramesNeitherFillTheHeapNorHoldUpOrdinaryCalls() throws IOException {
         for (int i = 0; i < 100; i++) {
             greeted()
                     .getOutputStream()
@@ -118,6 +120,10 @@ class UnrulyClientsIT {
                             .u8(Frames.CALL)
                             .toArray());
         }
+        bystander.call("value", "histogram", "set", (Object) new byte[256 << 10]);
+        Socket stillQueued = sockets.get(50);
+        stillQueued.setSoTimeout(1);
+        assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(stillQueued.getInputStream()::read);
         assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
     }
 

@@ -20,6 +20,9 @@ final class ClientConnection extends FrameReader implements Connection {
     /** A half-received frame up to this size is not worth counting. */
     private static final int SMALL_FRAME_BYTES = 16 << 10;
 
+    /** Frames up to this size, such as histograms, do not wait behind larger ones. */
+    private static final int ORDINARY_FRAME_BYTES = 1 << 20;
+
     /** Written at once, so that a big value sent to thousands is not held thousands of times until the turn ends. */
     private static final int EAGER_WRITE_BYTES = 16 << 10;
 
@@ -52,7 +55,7 @@ final class ClientConnection extends FrameReader implements Connection {
             return host.scratch();
         }
         if (length > SMALL_FRAME_BYTES) {
-            if (!host.mayReserve(this) || !memory.halfReceived().tryTake(length)) {
+            if (!reserve(length)) {
                 awaitMemory();
                 return null;
             }
@@ -152,6 +155,12 @@ final class ClientConnection extends FrameReader implements Connection {
         backlogBytes = backlog;
         readIfAble();
         watch();
+    }
+
+    private boolean reserve(int length) {
+        return length <= ORDINARY_FRAME_BYTES
+                ? memory.halfReceived().tryTake(length)
+                : host.mayReserve(this) && memory.halfReceived().tryTakeModestly(length);
     }
 
     private void awaitMemory() {

@@ -33,7 +33,12 @@ public final class ClientMemory {
         }
 
         boolean tryTake(long bytes) {
-            return taken.getAndUpdate(before -> before + bytes <= limit ? before + bytes : before) + bytes <= limit;
+            return tryTakeUpTo(limit, bytes);
+        }
+
+        /** Leaves a quarter for others. */
+        boolean tryTakeModestly(long bytes) {
+            return tryTakeUpTo(limit - limit / 4, bytes);
         }
 
         void giveBack(long bytes) {
@@ -42,6 +47,10 @@ public final class ClientMemory {
 
         boolean isScarce() {
             return taken.get() > limit / 2;
+        }
+
+        private boolean tryTakeUpTo(long ceiling, long bytes) {
+            return taken.getAndUpdate(before -> before + bytes <= ceiling ? before + bytes : before) + bytes <= ceiling;
         }
     }
 }

@@ -62,7 +62,8 @@ final class Dial {
             fail("its host is unknown");
         } else if (!over) {
             ChannelFuture connecting = network.dialer().connect(address);
-            channel = connecting.channel();
+            // Without a free descriptor there is no registered channel to close.
+            channel = connecting.channel().isRegistered() ? connecting.channel() : null;
             connecting.addListener(_ -> network.thread().execute(() -> greet(connecting)));
         }
     }
