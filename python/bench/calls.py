@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import random
 import statistics
 import subprocess
 import sys
@@ -19,7 +20,7 @@ def rows(client):
     """Each is a label, a call and the result that it must give."""
     cell = client.value("bench-value")
     for size in (8, 1 << 10, 64 << 10, 1 << 20, 16 << 20):
-        data = os.urandom(size)
+        data = random.Random(size).randbytes(size)
         yield f"set {size}", lambda data=data: cell.set(data), None
         yield f"get {size}", cell.get, data
     for length in (1 << 10, 1 << 20):

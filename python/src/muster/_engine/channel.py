@@ -6,7 +6,7 @@ from collections import deque
 from typing import TYPE_CHECKING
 
 from .._wire import frames
-from .._wire.primitives import MAX_FRAME_BYTES, Bytes, MalformedError, Reader
+from .._wire.primitives import MAX_FRAME_BYTES, MalformedError, Reader
 
 if TYPE_CHECKING:
     from .calls import GeneratedId
@@ -32,7 +32,9 @@ class Channel:
         self.output: deque[bytes] = deque()
         #: The unfilled end of a frame that has partly arrived. Receive straight into it, then call `filled`.
         self.gap: memoryview | None = None
-        self._partial = bytearray()
+        #: Kept from frame to frame, since fresh memory costs more than the copy into it.
+        self._buffer = bytearray()
+        self._partial = memoryview(self._buffer)
         self._partial_length = b""
         self._output_bytes = 0
         self._engine = engine
@@ -72,9 +74,11 @@ class Channel:
             elif start + size <= total:
                 self._dispatch(view[start : start + size], now)
             else:
-                self._partial = bytearray(size)
+                if size > len(self._buffer):
+                    self._buffer = bytearray(size)
+                self._partial = memoryview(self._buffer)[:size]
                 self._partial[: total - start] = view[start:]
-                self.gap = memoryview(self._partial)[total - start :]
+                self.gap = self._partial[total - start :]
             start += size
         self._partial_length = data[start:]
 
@@ -83,10 +87,9 @@ class Channel:
         self._engine.home.heard(self, now)
         self.gap = self.gap[count:] or None
         if self.gap is None:
-            frame, self._partial = self._partial, bytearray()
-            self._dispatch(frame, now)
+            self._dispatch(self._partial, now)
 
-    def _dispatch(self, frame: Bytes, now: float) -> None:
+    def _dispatch(self, frame: memoryview, now: float) -> None:
         engine = self._engine
         reader = Reader(frame)
         frame_type = reader.byte()
