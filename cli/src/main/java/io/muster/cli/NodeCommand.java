@@ -89,6 +89,11 @@ final class NodeCommand implements Runnable {
             description = "Whether the thread that replicates also takes clients. Default: with one or two cores.")
     private @Nullable Boolean relayOnNodeThread;
 
+    @Option(
+            names = "--insecure",
+            description = "Listens beyond loopback with no TLS and no tokens: whoever reaches the node is an operator.")
+    private boolean insecure;
+
     @SuppressWarnings("UnusedVariable") // SettingSources reads it through the option.
     @Option(
             names = SettingSources.FILE_OPTION,
@@ -118,6 +123,9 @@ final class NodeCommand implements Runnable {
         require(
                 advertise != null || host == null || !host.isAnyLocalAddress(),
                 "listening on " + listen + " needs --advertise");
+        require(
+                insecure || host == null || host.isLoopbackAddress(),
+                "listening on " + listen + " would let anyone who reaches it in: give --insecure to allow that");
         require(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
         require(
                 Stream.of(zone, machine).allMatch(label -> label == null || label.length() <= MAX_LABEL_LENGTH),
