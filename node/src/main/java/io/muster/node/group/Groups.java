@@ -6,7 +6,6 @@ import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
-import io.muster.replication.Leader;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
@@ -82,7 +81,9 @@ public final class Groups {
 
     /** Whether a group that could have another primary still has this one. */
     public boolean hasGroupToHandOver() {
-        return all().stream().anyMatch(group -> group.replica.leader() instanceof Leader leader && leader.hasHeir());
+        return all().stream()
+                .map(group -> group.replica.leader())
+                .anyMatch(leader -> leader != null && leader.hasHeir());
     }
 
     public void onCalls(int from, int id, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
