@@ -23,6 +23,7 @@
     <module>node</module>
     <module>server</module>
     <module>simulation</module>
+    <module>faults</module>
     <module>bench</module>
     <module>examples/random-forest</module>
     <module>cli</module>
@@ -46,6 +47,7 @@
       <dependency><groupId>org.apache.commons</groupId><artifactId>commons-rng-sampling</artifactId><version>1.7</version></dependency>
       <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId><version>4.7.7</version></dependency>
       <dependency><groupId>org.apache.commons</groupId><artifactId>commons-csv</artifactId><version>1.14.1</version></dependency>
+      <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId><version>2.22.0</version></dependency>
       <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-databind</artifactId><version>2.22.4</version></dependency>
     </dependencies>
   </dependencyManagement>

@@ -1,5 +1,6 @@
 package io.muster.cli;
 
+import io.muster.cli.faults.FaultsCommand;
 import io.muster.cli.forest.DemoCommand;
 import io.muster.cli.forest.ForestCommand;
 import io.muster.cli.local.LocalCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             DrainCommand.class,
             ForceRecoveryCommand.class,
             SimulateCommand.class,
+            FaultsCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class MusterCommand {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The JVM flags of a node that shares this machine with others: those of any node, and its share of the machine. */
-final class JvmFlags {
+public final class JvmFlags {
     private static final int MIN_HEAP_MIB = 256;
     private static final int MAX_HEAP_MIB = 8192;
     private static final int MAX_CORES = 8;
@@ -21,7 +21,7 @@ final class JvmFlags {
 
     private JvmFlags() {}
 
-    static List<String> forOneOf(int nodes, boolean pinnedToCpus) throws IOException {
+    public static List<String> forOneOf(int nodes, boolean pinnedToCpus) throws IOException {
         List<String> flags = new ArrayList<>();
         try (InputStream file = Objects.requireNonNull(JvmFlags.class.getResourceAsStream("/node-jvm.options"))) {
             new String(file.readAllBytes(), UTF_8)

@@ -31,7 +31,7 @@ public final class NodeProcess {
     private final Path folder;
     private final Address address;
 
-    NodeProcess(int index, Path clusterFolder, Address address) {
+    public NodeProcess(int index, Path clusterFolder, Address address) {
         this.index = index;
         folder = clusterFolder.resolve("node-" + index);
         this.address = address;
@@ -111,7 +111,23 @@ public final class NodeProcess {
         }
     }
 
+    /** Starts the node outside any {@link LocalCluster}, with flags of the caller's, and returns once it listens. */
+    public void start(List<String> jvmFlags, List<String> nodeFlags) throws IOException {
+        awaitListening(launch(List.of(), jvmFlags, nodeFlags));
+    }
+
     Process launch(Layout layout, List<String> join) throws IOException {
+        List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
+        if (!join.isEmpty()) {
+            flags.add("--join=" + String.join(",", join));
+        }
+        flags.addAll(layout.nodeFlags());
+        List<String> cpus = layout.cpus();
+        List<String> pinning = cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus.get(index % cpus.size()));
+        return launch(pinning, JvmFlags.forOneOf(layout.nodes(), !cpus.isEmpty()), flags);
+    }
+
+    private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags) throws IOException {
         Files.createDirectories(folder);
         List<String> command = new ArrayList<>();
         // In a session of its own, the node outlives the command's terminal and its Ctrl-C.
@@ -119,18 +135,11 @@ public final class NodeProcess {
                 .filter(path -> new File(path).canExecute())
                 .limit(1)
                 .forEach(command::add);
-        if (!layout.cpus().isEmpty()) {
-            command.addAll(List.of(
-                    "taskset", "-c", layout.cpus().get(index % layout.cpus().size())));
-        }
+        command.addAll(pinning);
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(JvmFlags.forOneOf(layout.nodes(), !layout.cpus().isEmpty()));
+        command.addAll(jvmFlags);
         command.addAll(List.of(MusterCommand.class.getName(), "node", dataFlag(), "--listen=" + address));
-        command.add("--cluster-id=" + layout.clusterId());
-        if (!join.isEmpty()) {
-            command.add("--join=" + String.join(",", join));
-        }
-        command.addAll(layout.nodeFlags());
+        command.addAll(nodeFlags);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(folder.toFile())
                 .redirectErrorStream(true)

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 
 /** Draws calls to a few objects. Values are mostly unique, so that a lost or doubled call shows in later answers. */
-final class RandomRequests {
+public final class RandomRequests {
     private static final List<String> TYPES =
             List.of("counter", "counter", "map", "latch", "barrier", "value", "queue");
     private static final List<String> KEYS = List.of("a", "b");
@@ -40,7 +40,7 @@ final class RandomRequests {
         }
     }
 
-    RandomRequests(Dice dice) {
+    public RandomRequests(Dice dice) {
         this.dice = dice;
         this.readShare = dice.nextDouble(0.1, 0.6);
         this.deleteShare = dice.chance(0.5) ? 0 : 0.03;
@@ -55,7 +55,7 @@ final class RandomRequests {
         return targets;
     }
 
-    Request next() {
+    public Request next() {
         Target target = dice.pick(targets);
         if (dice.chance(readShare)) {
             return target.look();

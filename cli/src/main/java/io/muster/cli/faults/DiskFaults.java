@@ -1,0 +1,187 @@
+package io.muster.cli.faults;
+
+import static io.muster.cli.faults.Trial.OPERATIONS;
+
+import io.muster.faults.load.Paced;
+import io.muster.faults.record.Exchange;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.Uncheck;
+
+/** Scripts in which a node comes back with less than it had, or has no room for more. */
+final class DiskFaults {
+    private static final Duration REFUSING = Duration.ofSeconds(3);
+
+    private DiskFaults() {}
+
+    /** First plainly, then with a kill in the middle of refilling (D4), then where it matters most (D1). */
+    static void wiped(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        Machine victim = trial.hotPrimary();
+        victim.kill();
+        victim.disk().wipe();
+        victim.start();
+        trial.awaitHealthy();
+        victim.kill();
+        victim.disk().wipe();
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            victim.start();
+            Thread.sleep(trial.dice.spread(100, 3000));
+            victim.kill();
+        }
+        victim.start();
+        trial.awaitHealthy();
+        loseOneOfTwoCopies(trial, victim, Disk::wipe);
+    }
+
+    /** D2, with the mark there to give the old copy away and then without. */
+    static void rolledBack(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        for (boolean rebooted : List.of(false, true)) {
+            Machine victim = trial.hotPrimary();
+            victim.kill();
+            victim.disk().backUp();
+            victim.start();
+            trial.awaitHealthy();
+            loseOneOfTwoCopies(trial, victim, disk -> {
+                disk.restoreBackup();
+                if (rebooted) {
+                    disk.clearMark();
+                }
+            });
+        }
+    }
+
+    /** D6. Damage to the log, and then to every snapshot. */
+    static void damaged(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        Machine victim = trial.hotPrimary();
+        loseOneOfTwoCopies(trial, victim, disk -> disk.flipBits("log-"));
+        loseOneOfTwoCopies(trial, victim, Disk::cutNewestLogShort);
+        trial.finishLoads();
+        Overload.addData(trial);
+        trial.await(Trial.PROGRESS, "a quiet node saves snapshots", () -> hasSnapshots(victim));
+        trial.underProbes();
+        victim.kill();
+        victim.disk().flipBits("snapshot-");
+        victim.start();
+        trial.awaitHealthy();
+        trial.rig.othersThan(victim).getFirst().kill();
+        trial.awaitService("with a repaired node in place of a dead one");
+        trial.rig.othersThan(victim).getFirst().start();
+    }
+
+    /** A node that cannot write may exit. It must do no harm, and come back once there is room. */
+    static void full(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        Machine victim = trial.hotPrimary();
+        victim.mayExit();
+        victim.disk().addBallast();
+        trial.linger(3000);
+        trial.awaitService("while a node's disk is full");
+        trial.figure("nodes that exited", victim.process().isRunning() ? 0 : 1);
+        victim.kill();
+        victim.disk().dropBallast();
+        victim.start();
+    }
+
+    /** D5. The survivor has everything, so even the forced recovery must lose nothing. */
+    static void twoWiped(Trial trial) throws IOException, InterruptedException {
+        trial.underMixedLoad();
+        trial.finishLoads();
+        trial.linger(1000);
+        trial.awaitHealthy();
+        Machine survivor = trial.dice.pick(trial.rig.machines());
+        List<Machine> wiped = trial.rig.othersThan(survivor);
+        for (Machine machine : trial.rig.machines()) {
+            machine.kill();
+        }
+        for (Machine machine : wiped) {
+            machine.disk().wipe();
+        }
+        trial.rig.start(wiped);
+        expectRefusal(trial, "two wiped nodes serve nothing by themselves");
+        survivor.start();
+        trial.awaitView(
+                OPERATIONS,
+                "wiped nodes take their seats again",
+                view -> view.statuses().size() == trial.rig.machines().size());
+        expectRefusal(trial, "two wiped nodes do not vouch for each other");
+        String status = trial.rig.operate("status").output();
+        trial.expect(
+                OPERATIONS,
+                "`status` names the stuck groups, the wiped nodes and the way out",
+                status.contains("Stuck: group")
+                        && status.contains("force-recovery")
+                        && status.lines()
+                                .anyMatch(
+                                        line -> wiped.stream().allMatch(machine -> line.contains(machine.address()))));
+        trial.expect(
+                OPERATIONS,
+                "`force-recovery` succeeds",
+                trial.rig
+                                .operate("force-recovery", "--all", "--accept-data-loss")
+                                .status()
+                        == 0);
+        trial.awaitService("after a forced recovery");
+    }
+
+    /**
+     * Calls are acknowledged by two nodes while the third is down. Then one of the two dies and the other is harmed, so
+     * the majority that comes up has never seen those calls, and must not serve until the dead one is back.
+     */
+    private static void loseOneOfTwoCopies(Trial trial, Machine victim, IOConsumer<Disk> harm)
+            throws IOException, InterruptedException {
+        Machine behind = trial.rig.othersThan(victim).getFirst();
+        Machine witness = trial.rig.othersThan(victim).getLast();
+        behind.kill();
+        trial.awaitService("with a node dead");
+        trial.linger(500);
+        witness.kill();
+        victim.kill();
+        harm.accept(victim.disk());
+        trial.rig.start(List.of(victim, behind));
+        expectRefusal(trial, "a majority that lacks acknowledged calls serves nothing");
+        trial.expect(
+                OPERATIONS,
+                "`status` names the node that stuck groups wait for",
+                trial.rig
+                        .operate("status")
+                        .output()
+                        .lines()
+                        .anyMatch(line -> line.contains("Start") && line.contains(witness.address())));
+        witness.start();
+        trial.awaitHealthy();
+    }
+
+    private static void expectRefusal(Trial trial, String check) {
+        List<CompletableFuture<Exchange>> calls = trial.rig.addresses().stream()
+                .map(address -> trial.recorder.caller(
+                        "hopeful",
+                        true,
+                        client -> client.addresses(address).pinned().deadline(REFUSING)))
+                .flatMap(caller -> Paced.spreadOverTallies().stream()
+                        .filter(request -> request.isRead())
+                        .map(caller::send))
+                .toList();
+        trial.note(
+                "P1 P5",
+                check,
+                calls.stream()
+                        .map(CompletableFuture::join)
+                        .filter(Exchange::isOk)
+                        .map(Exchange::toString)
+                        .toList());
+    }
+
+    private static boolean hasSnapshots(Machine machine) {
+        return !Uncheck.get(() -> machine.disk().files("snapshot-")).isEmpty();
+    }
+}

@@ -1,0 +1,152 @@
+package io.muster.cli.faults;
+
+import io.muster.faults.check.Shape;
+import io.muster.faults.load.Callers;
+import io.muster.faults.load.Crowd;
+import io.muster.faults.load.Loads;
+import io.muster.faults.load.Paced;
+import io.muster.faults.record.Caller;
+import io.muster.faults.record.Exchange;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Scripts with the whole fleet: thousands of workers, each with its own connection and id. */
+final class FullSize {
+    private static final String BYSTANDER = "bystander";
+
+    private FullSize() {}
+
+    /** F1. */
+    static void hotCounter(Trial trial) throws IOException, InterruptedException {
+        underHotLoad(trial);
+        long began = trial.recorder.now();
+        ProcessFaults.killHotPrimaries(trial);
+        trial.figure("worst wait in ms through kills", Report.worstWaitMillis(trial.exchangesSince(began)));
+        began = trial.recorder.now();
+        Machine primary = trial.hotPrimary();
+        primary.pause();
+        trial.linger(3000);
+        primary.resume();
+        trial.awaitHealthy();
+        trial.figure("worst wait in ms through silence", Report.worstWaitMillis(trial.exchangesSince(began)));
+    }
+
+    /** F2. With {@code sharedHome}, every party is connected to the node that dies. */
+    static void primaryDiesUnderWaiters(Trial trial, boolean sharedHome) throws IOException, InterruptedException {
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            String gate = "crowd-" + i;
+            Machine primary = trial.primaryOf(Shape.arrive(gate, 1).name());
+            List<Caller> parties = Callers.connect(
+                    trial.size.workers(),
+                    number -> trial.recorder.caller(
+                            "party-" + number,
+                            false,
+                            sharedHome
+                                    ? client ->
+                                            client.addresses(primary.address()).preferGivenAddresses()
+                                    : UnaryOperator.identity()));
+            Crowd crowd = new Crowd(gate, parties);
+            gatherAllButOne(trial, crowd);
+            killBesideBystanders(trial, primary);
+            trial.expect("P4", "arrivals outlive their primary, and count once", crowd.isOneShort());
+            release(trial, crowd);
+            gatherAllButOne(trial, crowd);
+            release(trial, crowd);
+            parties.forEach(Caller::close);
+            primary.start();
+            trial.awaitHealthy();
+        }
+    }
+
+    /** F2. The kill comes at moments from before the last arrival commits until some parties have been released. */
+    static void primaryDiesAtLastArrival(Trial trial) throws IOException, InterruptedException {
+        Crowd crowd = new Crowd("crowd", connectWorkers(trial));
+        for (int i = 0; i < 2 * trial.size.repeats(); i++) {
+            Machine primary = trial.primaryOf(crowd.barrier());
+            ProcessHandle process = primary.process().process().orElseThrow();
+            gatherAllButOne(trial, crowd);
+            primary.mayExit();
+            long arrived = trial.recorder.now();
+            if (i % 2 == 0) {
+                crowd.arriveLast();
+                LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(trial.dice.spread(200, 5000)));
+                process.destroyForcibly();
+            } else {
+                crowd.firstRelease().thenRun(process::destroyForcibly);
+                crowd.arriveLast();
+            }
+            trial.await("P4", "every party is released", crowd::isReleased);
+            trial.figure("ms from last arrival to last release", (crowd.lastRelease() - arrived) / 1_000_000);
+            primary.kill();
+            primary.start();
+            trial.awaitHealthy();
+        }
+    }
+
+    /** Returns the workers, which are already incrementing the hot counter. */
+    static List<Caller> underHotLoad(Trial trial) throws InterruptedException {
+        List<Caller> workers = connectWorkers(trial);
+        trial.under(new Paced(workers, List.of(Shape.increment(Loads.HOT)), trial.size.hotRate(), trial.dice.split()));
+        trial.under(new Paced(workers, Paced.spreadOverTallies(), 500, trial.dice.split()));
+        trial.linger(3000);
+        return workers;
+    }
+
+    static void gatherAllButOne(Trial trial, Crowd crowd) {
+        crowd.arriveAllButOne();
+        trial.await("P4", "the barrier counts all parties but the last", crowd::isOneShort);
+    }
+
+    static void release(Trial trial, Crowd crowd) {
+        long arrived = trial.recorder.now();
+        crowd.arriveLast();
+        trial.await("P4", "every party is released", crowd::isReleased);
+        trial.figure("ms from last arrival to last release", (crowd.lastRelease() - arrived) / 1_000_000);
+    }
+
+    private static List<Caller> connectWorkers(Trial trial) {
+        return Callers.connect(trial.size.workers(), number -> trial.recorder.caller("worker-" + number));
+    }
+
+    /** Bystanders use groups and nodes that the death does not touch, so only the parties' retries can slow them. */
+    private static void killBesideBystanders(Trial trial, Machine victim) throws IOException, InterruptedException {
+        var view = trial.rig.view().orElseThrow();
+        List<Caller> bystanders = trial.rig.othersThan(victim).stream()
+                .map(home -> trial.recorder.caller(
+                        BYSTANDER,
+                        false,
+                        client -> client.addresses(home.address()).pinned()))
+                .toList();
+        Paced calls = trial.under(new Paced(
+                bystanders,
+                IntStream.range(0, 100)
+                        .mapToObj(tally -> Shape.increment(BYSTANDER + tally))
+                        .filter(call -> !victim.address()
+                                .equals(view.locate(call.name()).primary()))
+                        .toList(),
+                1000,
+                trial.dice.split()));
+        Thread.sleep(1000);
+        long calm = trial.recorder.now();
+        Thread.sleep(1000);
+        long killed = trial.recorder.now();
+        victim.kill();
+        Thread.sleep(2000);
+        calls.finish();
+        List<Exchange> seen = trial.exchangesSince(calm).stream()
+                .filter(call -> call.caller().equals(BYSTANDER))
+                .toList();
+        trial.figure(
+                "other groups' worst wait in ms before the kill",
+                Report.worstWaitMillis(
+                        seen.stream().filter(call -> call.answered() < killed).toList()));
+        trial.figure(
+                "other groups' worst wait in ms after it",
+                Report.worstWaitMillis(
+                        seen.stream().filter(call -> call.answered() >= killed).toList()));
+    }
+}

@@ -1,0 +1,163 @@
+package io.muster.cli.faults;
+
+import io.muster.cli.local.JvmFlags;
+import io.muster.cli.local.NodeProcess;
+import io.muster.faults.net.Proxy;
+import io.muster.server.Whereabouts;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One node of a {@link Rig} with its disk and its proxy, and the faults that can be done to its process. */
+final class Machine {
+    /** Its own, its proxy's, and those for Redis and HTTP. */
+    static final int PORTS = 4;
+
+    private static final int MAX_CORES = 4;
+
+    private final Rig rig;
+    private final int index;
+    private final Disk disk;
+    private int firstPort;
+    private @Nullable Proxy proxy;
+    private boolean meantToRun;
+
+    Machine(Rig rig, int index, int firstPort) {
+        this.rig = rig;
+        this.index = index;
+        this.firstPort = firstPort;
+        disk = new Disk(process().data());
+    }
+
+    /** Where clients and peers reach it. */
+    String address() {
+        return whereabouts().address().toString();
+    }
+
+    Whereabouts whereabouts() {
+        return new Whereabouts(port(rig.hardware().proxied() ? 1 : 0), firstPort + 2, firstPort + 3, null, null);
+    }
+
+    NodeProcess process() {
+        return new NodeProcess(index, rig.folder(), port(0));
+    }
+
+    Disk disk() {
+        return disk;
+    }
+
+    boolean hasDiedByItself() {
+        return meantToRun && !process().isRunning();
+    }
+
+    /** It may now exit by itself, as a drained node does. */
+    void mayExit() {
+        meantToRun = false;
+    }
+
+    void start() throws IOException {
+        Hardware hardware = rig.hardware();
+        List<String> jvmFlags = new ArrayList<>(JvmFlags.forOneOf(hardware.nodes(), true));
+        int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_CORES);
+        jvmFlags.addAll(List.of("-Xms128m", "-Xmx" + hardware.heapMib() + "m", "-XX:ActiveProcessorCount=" + cores));
+        List<String> others =
+                rig.othersThan(this).stream().map(Machine::address).toList();
+        process()
+                .start(
+                        jvmFlags,
+                        List.of(
+                                "--cluster-id=" + rig.clusterId(),
+                                "--advertise=" + address(),
+                                "--resp-port=" + whereabouts().resp(),
+                                "--http-port=" + whereabouts().http(),
+                                "--repair-after=" + hardware.repairAfterSeconds() + "s",
+                                "--join=" + String.join(",", others)));
+        meantToRun = true;
+        openProxy();
+        rig.log(this + " started");
+    }
+
+    /** SIGKILL. */
+    void kill() throws IOException {
+        ending("killed");
+        process().kill();
+        closeProxy();
+    }
+
+    /** SIGTERM. */
+    void stop() throws IOException {
+        ending("told to stop");
+        process().stop();
+        closeProxy();
+    }
+
+    void pause() throws IOException {
+        signal("STOP");
+    }
+
+    void resume() throws IOException {
+        signal("CONT");
+    }
+
+    /** Breaks its connections, and loses whatever a cut had held back in them. */
+    void resetConnections() throws IOException {
+        closeProxy();
+        openProxy();
+    }
+
+    /** While it is down. */
+    void moveTo(int port) {
+        firstPort = port;
+    }
+
+    /** The most memory that the process has held, by Linux's account. */
+    long peakMemoryMib() throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + process().pid() + "/status")).stream()
+                .filter(line -> line.startsWith("VmHWM:"))
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
+                .sum();
+    }
+
+    @Override
+    public String toString() {
+        return "node " + index;
+    }
+
+    private void ending(String how) {
+        if (hasDiedByItself()) {
+            rig.noteDeath(this);
+        }
+        meantToRun = false;
+        rig.log(this + " " + how);
+    }
+
+    private void signal(String name) throws IOException {
+        Programs.Outcome outcome = Programs.run(
+                List.of("sh", "-c", "kill -s " + name + " " + process().pid()));
+        if (outcome.status() != 0) {
+            throw new IOException("could not signal " + this + ": " + outcome.output());
+        }
+        rig.log(this + " got SIG" + name);
+    }
+
+    private void openProxy() throws IOException {
+        if (rig.hardware().proxied()) {
+            proxy = new Proxy(port(1), port(0), rig.network());
+        }
+    }
+
+    private void closeProxy() throws IOException {
+        if (proxy != null) {
+            proxy.close();
+            proxy = null;
+        }
+    }
+
+    private Address port(int offset) {
+        return new Address("127.0.0.1", firstPort + offset);
+    }
+}

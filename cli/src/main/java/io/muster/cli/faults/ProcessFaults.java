@@ -1,0 +1,169 @@
+package io.muster.cli.faults;
+
+import static io.muster.cli.faults.Trial.OPERATIONS;
+import static io.muster.cli.faults.Trial.PROGRESS;
+
+import io.muster.faults.load.Training;
+import io.muster.faults.load.WorkerRun;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Scripts in which nodes and workers die, stall and come back with their disks as they left them. */
+final class ProcessFaults {
+    private ProcessFaults() {}
+
+    static void kill(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        killHotPrimaries(trial);
+    }
+
+    static void killHotPrimaries(Trial trial) throws IOException, InterruptedException {
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            Machine primary = trial.hotPrimary();
+            primary.kill();
+            trial.awaitService("with a node dead");
+            trial.linger(1000);
+            primary.start();
+            trial.awaitHealthy();
+            trial.linger(500);
+        }
+    }
+
+    /** The probes' reads queue up at the paused primary while others write through its successor (R1). */
+    static void pause(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            Machine primary = trial.hotPrimary();
+            primary.pause();
+            trial.awaitService("with a node paused");
+            trial.linger(1500);
+            primary.resume();
+            trial.awaitHealthy();
+            trial.linger(500);
+        }
+    }
+
+    /** Every second time, the machines reboot, so that no node can prove its disk current. */
+    static void restartAll(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        for (int i = 0; i <= trial.size.repeats(); i++) {
+            for (Machine machine : trial.rig.machines()) {
+                machine.pause();
+            }
+            for (Machine machine : trial.rig.machines()) {
+                machine.kill();
+                if (i % 2 == 1) {
+                    machine.disk().clearMark();
+                }
+            }
+            trial.rig.start(trial.rig.machines());
+            trial.awaitService("after all nodes restart");
+            trial.linger(500);
+        }
+    }
+
+    static void restartBesideDeadNode(Trial trial) throws IOException, InterruptedException {
+        trial.underMixedLoad();
+        Machine dead = trial.hotPrimary();
+        dead.kill();
+        for (Machine survivor : trial.rig.othersThan(dead)) {
+            trial.linger(500);
+            survivor.kill();
+            survivor.start();
+            trial.awaitService("after a process restarts while another node is down");
+        }
+        dead.start();
+    }
+
+    static void rollingRestart(Trial trial) throws IOException, InterruptedException {
+        trial.underMixedLoad();
+        for (Machine machine : trial.rig.machines()) {
+            while (trial.rig.operate("safe-to-stop", machine.address()).status() != 0) {
+                trial.awaitHealthy();
+            }
+            machine.stop();
+            String other = trial.rig.othersThan(machine).getFirst().address();
+            trial.expect(
+                    OPERATIONS,
+                    "`safe-to-stop` refuses while another node is down",
+                    trial.rig.operate("safe-to-stop", other).status() == 1);
+            machine.start();
+            trial.awaitHealthy();
+        }
+    }
+
+    /** Runs are killed at any point, frozen while a second run overtakes them, or simply run twice. */
+    static void workers(Trial trial) throws IOException, InterruptedException {
+        Training training = trial.under(new Training(trial.recorder, 40));
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            Machine victim = trial.dice.pick(trial.rig.machines());
+            mistreatWorkers(trial, training);
+            victim.kill();
+            mistreatWorkers(trial, training);
+            victim.start();
+            int reached = training.rounds();
+            trial.await(PROGRESS, "the run goes on", () -> training.rounds() > reached + 10);
+        }
+        trial.figure("rounds", training.rounds());
+    }
+
+    /** Any mix of faults on one or two of five nodes at a time. */
+    static void random(Trial trial) throws IOException, InterruptedException {
+        trial.underProbes();
+        trial.underMixedLoad();
+        for (int i = 0; i < 5 * trial.size.repeats(); i++) {
+            Machine victim = trial.dice.pick(trial.rig.machines());
+            Machine other = trial.dice.pick(trial.rig.othersThan(victim));
+            if (trial.dice.nextBoolean()) {
+                trial.rig.cut(other, trial.dice.pick(trial.rig.othersThan(other)));
+            }
+            switch (trial.dice.nextInt(4)) {
+                case 0 -> {
+                    victim.pause();
+                    trial.linger(700);
+                    victim.resume();
+                }
+                case 1 -> {
+                    trial.rig.isolate(victim);
+                    trial.linger(700);
+                    victim.resetConnections();
+                }
+                default -> restart(trial, trial.dice.nextBoolean() ? List.of(victim) : List.of(victim, other));
+            }
+            trial.rig.heal();
+            trial.linger(300);
+        }
+    }
+
+    private static void restart(Trial trial, List<Machine> victims) throws IOException, InterruptedException {
+        for (Machine victim : victims) {
+            victim.kill();
+            if (trial.dice.nextBoolean()) {
+                victim.disk().clearMark();
+            }
+            trial.linger(200);
+        }
+        trial.rig.start(victims);
+    }
+
+    private static void mistreatWorkers(Trial trial, Training training) throws InterruptedException {
+        for (int i = 0; i < 60; i++) {
+            trial.linger(30);
+            WorkerRun earlier = training.runAgain(trial.dice.nextInt(training.workers()));
+            switch (trial.dice.nextInt(4)) {
+                case 0 -> earlier.freezeUntil(after(trial.dice.spread(10, 5000)));
+                case 1 -> after(trial.dice.spread(10, 2000)).thenRun(earlier::kill);
+                default -> earlier.kill();
+            }
+        }
+    }
+
+    private static CompletableFuture<?> after(long millis) {
+        return new CompletableFuture<>().completeOnTimeout(true, millis, TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,166 @@
+package io.muster.cli.faults;
+
+import io.muster.cli.ClusterView;
+import io.muster.cli.Survey;
+import io.muster.cli.local.LocalCluster;
+import io.muster.client.Muster;
+import io.muster.faults.net.Switchboard;
+import io.muster.server.Founding;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.apache.commons.io.function.IOStream;
+import org.apache.commons.io.function.Uncheck;
+
+/** A cluster of real processes on this machine, made to be mistreated. */
+final class Rig {
+    static final int PORTS = LocalCluster.MAX_NODES;
+
+    private final Hardware hardware;
+    private final Path folder;
+    private final int firstPort;
+    private final Consumer<String> log;
+    private final String clusterId = "faults-" + UUID.randomUUID();
+    private final Switchboard network = new Switchboard();
+    private final List<Machine> machines = new CopyOnWriteArrayList<>();
+    private final List<String> deaths = new CopyOnWriteArrayList<>();
+    private int portsTaken;
+
+    Rig(Hardware hardware, Path folder, int firstPort, Consumer<String> log) {
+        this.hardware = hardware;
+        this.folder = folder;
+        this.firstPort = firstPort;
+        this.log = log;
+    }
+
+    void found() throws IOException {
+        for (int i = 0; i < hardware.nodes(); i++) {
+            addMachine();
+        }
+        Founding founding = new Founding(
+                clusterId, machines.stream().map(Machine::whereabouts).toList());
+        for (Machine machine : machines) {
+            if (hardware.diskMib() > 0) {
+                machine.disk().mount(hardware.diskMib());
+            }
+            founding.write(machine.process().data(), machine.whereabouts().address());
+        }
+        start(machines);
+    }
+
+    /** A blank one, which joins when it is started. */
+    Machine addMachine() {
+        machines.add(new Machine(this, machines.size(), takePorts()));
+        return machines.getLast();
+    }
+
+    /** The first of the ports that one machine needs. */
+    int takePorts() {
+        portsTaken += Machine.PORTS;
+        return firstPort + portsTaken - Machine.PORTS;
+    }
+
+    /** Side by side. */
+    void start(List<Machine> stopped) throws IOException {
+        IOStream.adapt(stopped.parallelStream()).forEach(Machine::start);
+    }
+
+    List<Machine> machines() {
+        return List.copyOf(machines);
+    }
+
+    List<Machine> othersThan(Machine machine) {
+        return machines.stream().filter(other -> !other.equals(machine)).toList();
+    }
+
+    Optional<Machine> machineAt(String address) {
+        return machines.stream()
+                .filter(machine -> machine.address().equals(address))
+                .findFirst();
+    }
+
+    List<String> addresses() {
+        return machines.stream().map(Machine::address).toList();
+    }
+
+    /** Given the founders' addresses alone, as workers that were deployed before the cluster grew. */
+    Muster.Builder client() {
+        return Muster.builder().addresses(addresses().subList(0, hardware.nodes()));
+    }
+
+    Optional<ClusterView> view() {
+        return new Survey(addresses(), Muster::builder, Duration.ofSeconds(2)).tryTake();
+    }
+
+    /** Runs a {@code muster} command on the cluster, as its operator would. */
+    Programs.Outcome operate(String... arguments) throws IOException {
+        List<String> all = new ArrayList<>(List.of(arguments));
+        all.add("--cluster=" + String.join(",", addresses()));
+        Programs.Outcome outcome = Programs.run(Programs.muster(List.of("-XX:TieredStopAtLevel=1", "-Xmx128m"), all));
+        log("muster " + String.join(" ", arguments) + " -> " + outcome.status() + "\n" + outcome.output());
+        return outcome;
+    }
+
+    void cut(Machine from, Machine to) {
+        network.cut(from.address(), to.address());
+        log("cut from " + from + " to " + to);
+    }
+
+    /** From its peers, both ways. Clients can still reach it. */
+    void isolate(Machine machine) {
+        for (Machine other : othersThan(machine)) {
+            cut(machine, other);
+            cut(other, machine);
+        }
+    }
+
+    void heal() {
+        network.heal();
+        log("healed");
+    }
+
+    /** The nodes that have exited though nobody meant them to. */
+    List<String> deaths() {
+        machines.stream().filter(Machine::hasDiedByItself).forEach(this::noteDeath);
+        return deaths.stream().distinct().toList();
+    }
+
+    void noteDeath(Machine machine) {
+        deaths.add(machine + " exited; see " + machine.process().log());
+    }
+
+    /** Kills the nodes and frees their disks. Their logs stay. */
+    synchronized void dismantle() {
+        for (Machine machine : machines) {
+            Uncheck.run(machine::kill);
+            Uncheck.run(machine.disk()::discard);
+        }
+        machines.clear();
+    }
+
+    Hardware hardware() {
+        return hardware;
+    }
+
+    Path folder() {
+        return folder;
+    }
+
+    String clusterId() {
+        return clusterId;
+    }
+
+    Switchboard network() {
+        return network;
+    }
+
+    void log(String event) {
+        log.accept(event);
+    }
+}

@@ -1,0 +1,55 @@
+package io.muster.faults.load;
+
+import io.muster.faults.check.Shape;
+import io.muster.faults.record.Caller;
+import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Recorder;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+
+public final class Loads {
+    /** The tally that takes half of the mixed load. */
+    public static final String HOT = "hot";
+
+    private static final int TABLES = 4;
+    private static final int WORKERS = 12;
+    private static final int READS_AT_ONCE = 64;
+
+    private Loads() {}
+
+    /** Something for every rule: tallies at the given rate, random calls to six types, and a training run. */
+    public static Load mixed(Recorder recorder, int connections, double perSecond, Dice dice) {
+        List<Caller> callers = Callers.connect(connections, number -> recorder.caller("caller-" + number));
+        List<Request> hot = List.of(Shape.increment(HOT), Shape.increment(HOT), Shape.count(HOT));
+        List<Load> parts = new ArrayList<>();
+        parts.add(new Paced(callers, hot, perSecond / 2, dice.split()));
+        parts.add(new Paced(callers, Paced.spreadOverTallies(), perSecond / 2, dice.split()));
+        for (int table = 0; table < TABLES; table++) {
+            parts.add(new Table(recorder, "table-" + table, dice.split()));
+        }
+        parts.add(new Training(recorder, WORKERS));
+        return () -> {
+            for (Load part : parts) {
+                part.finish();
+            }
+        };
+    }
+
+    /** Reads every object in the record once more, so that a loss shows however long ago its last use was. */
+    public static List<Exchange> sweep(Recorder recorder) {
+        try (Caller sweeper = recorder.caller("sweeper")) {
+            return recorder.exchanges().stream()
+                    .map(Exchange::request)
+                    .map(Shape::lookAfter)
+                    .distinct()
+                    .map(sweeper::send)
+                    .gather(Gatherers.windowFixed(READS_AT_ONCE))
+                    .flatMap(window -> window.stream().map(CompletableFuture::join))
+                    .toList();
+        }
+    }
+}

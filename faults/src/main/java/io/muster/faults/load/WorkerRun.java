@@ -1,0 +1,134 @@
+package io.muster.faults.load;
+
+import io.muster.client.MusterException;
+import io.muster.faults.check.Shape;
+import io.muster.faults.record.Caller;
+import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Recorder;
+import io.muster.protocol.Status;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import io.muster.simulation.model.Vector;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+
+/** One run of one named worker's program, from its last checkpoint, on a thread and a connection of its own. */
+public final class WorkerRun {
+    private static final int ROUNDS_PER_CHECKPOINT = 7;
+    private static final int HISTOGRAM_LENGTH = 64;
+    private static final long THINKING_NANOS = 10_000_000;
+    private static final Set<Status> WORTH_REPEATING = EnumSet.of(Status.NO_ANSWER, Status.NOT_SENT, Status.NO_ROOM);
+
+    private final Training job;
+    private final int number;
+    private final Caller caller;
+    private volatile CompletableFuture<?> thaw = CompletableFuture.completedFuture(null);
+    private volatile boolean killed;
+
+    WorkerRun(Training job, Recorder recorder, int number) {
+        this.job = job;
+        this.number = number;
+        String name = "worker-" + number;
+        caller = recorder.caller(name, true, client -> client.clientName(name));
+        Thread.startVirtualThread(this::run);
+    }
+
+    /** Ends the run wherever it is, perhaps with a call under way. */
+    public void kill() {
+        killed = true;
+        caller.close();
+    }
+
+    /** The program makes no further call until then, though the world moves on. */
+    public void freezeUntil(CompletableFuture<?> event) {
+        thaw = event;
+    }
+
+    private void run() {
+        try (caller) {
+            int round = insist(() -> caller.muster().resume())
+                    .map(state -> ByteBuffer.wrap(state).getInt())
+                    .orElse(0);
+            while (job.mayBegin(round)) {
+                play(round++);
+                if (round % ROUNDS_PER_CHECKPOINT == 0) {
+                    checkpoint(round);
+                }
+            }
+            job.completionOf(number).complete(null);
+        } catch (RuntimeException e) {
+            if (!killed && !(e instanceof Stopped stopped && stopped.status == Status.SUPERSEDED)) {
+                job.completionOf(number).completeExceptionally(e);
+            }
+        }
+    }
+
+    private void play(int round) {
+        long tree = call(round, Shape.increment("trees")).number();
+        LockSupport.parkNanos(THINKING_NANOS);
+        long[] histogram =
+                new SplittableRandom(tree).longs(HISTOGRAM_LENGTH, 0, 1000).toArray();
+        String stats = "stats-" + round % 5;
+        call(round, Shape.merge(stats, "round-" + round, Vector.of(histogram)));
+        call(
+                round,
+                round % 2 == 0
+                        ? Shape.arrive("anonymous", job.workers())
+                        : Shape.arrive("numbered", job.workers(), number, round / 2));
+        call(round, Shape.total(stats, "round-" + round));
+    }
+
+    private void checkpoint(int round) {
+        insist(() -> {
+            caller.muster()
+                    .checkpoint(ByteBuffer.allocate(Integer.BYTES).putInt(round).array());
+            return round;
+        });
+    }
+
+    private Result call(int round, Request request) {
+        return insist(() -> {
+            Exchange exchange =
+                    caller.send(request, round + "/" + request.method()).join();
+            if (!exchange.isOk()) {
+                throw new Stopped(exchange.result().status(), exchange.toString());
+            }
+            return exchange.result();
+        });
+    }
+
+    /** A named client repeats a call that had no outcome. */
+    private <T> T insist(Supplier<T> call) {
+        while (true) {
+            thaw.join();
+            Stopped failure;
+            try {
+                return call.get();
+            } catch (MusterException e) {
+                failure = new Stopped(e.status(), e.toString());
+            } catch (Stopped e) {
+                failure = e;
+            }
+            if (killed || job.completionOf(number).isDone() || !WORTH_REPEATING.contains(failure.status)) {
+                throw failure;
+            }
+            LockSupport.parkNanos(THINKING_NANOS);
+        }
+    }
+
+    private static final class Stopped extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final Status status;
+
+        Stopped(Status status, String message) {
+            super(message);
+            this.status = status;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.muster.faults.record;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Result;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One use of the client library and what came back. Instants are nanoseconds, taken before the call was made and after
+ * its answer came, so the true span lies within them.
+ *
+ * @param probe whether the caller was put in harm's way, so that it may fail or wait. Its answers must still be right.
+ * @param identity what all the runs of a named client call this step, or null if nobody can make the call again
+ */
+public record Exchange(
+        String caller,
+        boolean probe,
+        @Nullable String identity,
+        Request request,
+        long sent,
+        long answered,
+        Result result) {
+    private static final Set<Status> OBJECTS_ANSWERS =
+            EnumSet.of(Status.OK, Status.FAILED, Status.WAIT_LIMIT, Status.DELETED, Status.ABORTED);
+
+    public boolean isOk() {
+        return result.isOk();
+    }
+
+    public boolean isUnknown() {
+        return result.status().outcome() == Status.Outcome.UNKNOWN;
+    }
+
+    /** Whether the caller got something other than its object's answer. */
+    public boolean hasFailed() {
+        return !OBJECTS_ANSWERS.contains(result.status());
+    }
+
+    @Override
+    public String toString() {
+        return "[%.6f s, %.6f s] %s: %s -> %s".formatted(sent / 1e9, answered / 1e9, caller, request, result);
+    }
+}
