@@ -46,7 +46,7 @@ public final class Condition {
         return !stalled && !stopping;
     }
 
-    void update(long now, long totalStateBytes, long largestSnapshotBytes) {
+    void update(long now, long totalStateBytes, long roomForSnapshots) {
         if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
             awaitedTicket = store.written();
             lastSynced = store.synced();
@@ -54,7 +54,7 @@ public final class Condition {
         }
         stalled = now - waitingSince > settings.timing().electionMillis();
         stateBytes = totalStateBytes;
-        diskLow = store.freeBytes() < settings.diskReserveBytes() + largestSnapshotBytes;
+        diskLow = store.freeBytes() < settings.diskReserveBytes() + roomForSnapshots;
         boolean nowFull = diskLow || stateBytes > settings.stateBytes();
         if (nowFull != full) {
             LOG.warn(

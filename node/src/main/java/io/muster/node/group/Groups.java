@@ -141,6 +141,7 @@ public final class Groups {
     public void tick() {
         long stateBytes = 0;
         long largestSnapshot = 0;
+        long unsavedBytes = 0;
         long logBytes = 0;
         for (Group group : all()) {
             group.tick();
@@ -149,10 +150,13 @@ public final class Groups {
             }
             activate(group);
             stateBytes += group.stateBytes();
-            largestSnapshot = Math.max(largestSnapshot, services.store().snapshotBytes(group.id));
+            long snapshotBytes = services.store().snapshotBytes(group.id);
+            largestSnapshot = Math.max(largestSnapshot, snapshotBytes);
+            unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
             logBytes += keptLogBytes(group);
         }
-        services.condition().update(services.clock().now(), stateBytes, largestSnapshot);
+        // The log is freed only once every group has a new snapshot, and each is written beside its old one.
+        services.condition().update(services.clock().now(), stateBytes, unsavedBytes + largestSnapshot);
         trimLogs(logBytes - services.settings().keptLogBytes());
         snapshots.tick();
     }

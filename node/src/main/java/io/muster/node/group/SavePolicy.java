@@ -44,6 +44,10 @@ final class SavePolicy {
         long limit = tidy
                 ? Math.max(8 * slack, snapshotBytes / 2)
                 : Math.max(services.settings().snapshotAfterBytes(), 2 * snapshotBytes);
+        if (services.condition().isDiskLow()) {
+            // Calls that add no data are still logged, and only the reserve is left for them.
+            limit = Math.min(limit, services.settings().diskReserveBytes() / 4);
+        }
         if (store.logBytes() <= limit) {
             return null;
         }
