@@ -100,6 +100,7 @@ final class Suite {
         if (report.passed()) {
             PathUtils.deleteDirectory(folder);
         } else {
+            Files.writeString(folder.resolve("report"), report.toText() + "\n");
             System.err.println("The logs of " + scenario + " are in " + folder);
         }
         return report;
