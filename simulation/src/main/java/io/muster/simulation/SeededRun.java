@@ -12,6 +12,7 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
+import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.ShortNamespace;
 import io.muster.simulation.workload.TrainingRun;
@@ -86,6 +87,9 @@ public final class SeededRun {
         }
         if (!training || dice.chance(0.7)) {
             workloads.add(new RandomCalls(cluster, null));
+        }
+        if (dice.chance(0.5)) {
+            workloads.add(new Probes(cluster));
         }
         if (dice.chance(0.3)) {
             long lifetime = dice.nextLong(turmoil);

@@ -1,5 +1,6 @@
 package io.muster.simulation.check;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
@@ -14,7 +15,10 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +36,7 @@ final class Linearizability {
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
     private final List<Call> calls;
 
-    /** For each answered call, those from it on that were sent before its answer. */
+    /** For each answered call, those from it on that were sent before its answer, the reads first. */
     private final List<int[]> overlapping = new ArrayList<>();
 
     private record Position(Model state, BitSet begun, BitSet ended) {
@@ -56,11 +60,18 @@ final class Linearizability {
                 .filter(call -> call.result() != null || !call.request().isRead())
                 .sorted(comparingLong(Call::answered))
                 .toList();
+        Queue<Integer> unsent =
+                new PriorityQueue<>(comparingLong(call -> calls.get(call).sent()));
+        IntStream.range(0, calls.size()).forEach(unsent::add);
+        Set<Integer> open =
+                new TreeSet<>(comparingInt(call -> calls.get(call).request().isRead() ? call - calls.size() : call));
         for (int i = 0; i < calls.size() && calls.get(i).result() != null; i++) {
             long answered = calls.get(i).answered();
-            overlapping.add(IntStream.range(i, calls.size())
-                    .filter(other -> calls.get(other).sent() < answered)
-                    .toArray());
+            while (!unsent.isEmpty() && calls.get(unsent.element()).sent() < answered) {
+                open.add(unsent.remove());
+            }
+            overlapping.add(open.stream().mapToInt(Integer::intValue).toArray());
+            open.remove(i);
         }
     }
 

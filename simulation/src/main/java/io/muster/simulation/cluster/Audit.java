@@ -1,22 +1,26 @@
 package io.muster.simulation.cluster;
 
 import io.muster.node.group.Group;
+import io.muster.placement.ReplicaReport;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Holds replicas against one another, and against their own earlier lives. */
 final class Audit {
     private final World world;
-    private final Map<EntryId, Written> entries = new HashMap<>();
+    private final Map<EntryId, List<Copy>> entries = new HashMap<>();
     private final Map<StateId, Digest> digests = new HashMap<>();
 
-    private record EntryId(int group, long index, long term) {}
+    record EntryId(int group, long index, long term) {}
 
-    /** An entry that only one machine has written may be lost there, and its place used again. */
-    private record Written(byte[] bytes, Machine machine, boolean shared) {}
+    /** An entry in one machine's log. It may be durable once it is synced, or its process has died. */
+    record Copy(Machine machine, byte[] bytes, BooleanSupplier mayBeDurable) {}
 
     private record StateId(int group, long index) {}
 
@@ -26,14 +30,34 @@ final class Audit {
         this.world = world;
     }
 
-    void appended(Machine machine, int group, long index, long term, byte[] bytes) {
-        EntryId id = new EntryId(group, index, term);
-        Written before = entries.get(id);
-        boolean shared = before != null && (before.shared || !before.machine.equals(machine));
-        if (before != null && shared && !Arrays.equals(before.bytes, bytes)) {
-            throw new Violation(machine + " and " + before.machine + " logged different bytes as " + id);
+    /** Two logs agree wherever index and term do. An entry that never left its machine may be lost, and replaced. */
+    void appended(EntryId id, Copy copy) {
+        List<Copy> copies = entries.computeIfAbsent(id, _ -> new ArrayList<>(3));
+        copies.removeIf(other -> other.machine.equals(copy.machine) && !Arrays.equals(other.bytes, copy.bytes));
+        for (Copy other : copies) {
+            if (!Arrays.equals(other.bytes, copy.bytes)) {
+                throw new Violation(copy.machine + " and " + other.machine + " logged different bytes as " + id);
+            }
         }
-        entries.put(id, new Written(bytes, machine, shared));
+        copies.add(copy);
+    }
+
+    /** P1 at its source. The history would show a breach only if power failed within the next millisecond. */
+    void applying(ReplicaReport primary) {
+        EntryId id = new EntryId(primary.group(), primary.appliedIndex(), primary.term());
+        List<Copy> copies = entries.get(id);
+        if (copies == null) {
+            return; // It is from an earlier term, and perhaps from other voters.
+        }
+        long durable = copies.stream()
+                .filter(copy ->
+                        copy.mayBeDurable.getAsBoolean() && primary.voters().contains(copy.machine.id()))
+                .map(Copy::machine)
+                .distinct()
+                .count();
+        if (2 * durable <= primary.voters().size()) {
+            throw new Violation(id + " was answered while on the disks of only " + durable + " of " + primary.voters());
+        }
     }
 
     void compare(RunningNode node) {

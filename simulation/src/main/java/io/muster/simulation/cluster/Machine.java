@@ -134,7 +134,7 @@ public final class Machine {
         StoreThreads threads = new StoreThreads(writer, writer, task -> onNodeThread(life, task), this::diskFailed);
         Store store = new LogStore(drive.disk(), cluster.setup().store, threads, dice.split());
         try {
-            boot(life, new WatchedStore(store, this, cluster.audit(), this::reached));
+            boot(life, new WatchedStore(store, this, cluster.audit(), life));
         } catch (UncheckedIOException e) {
             diskFailed(e.getCause());
         }
@@ -268,6 +268,14 @@ public final class Machine {
         if (unmourned != null) {
             unmourned.closeSockets();
             unmourned = null;
+        }
+    }
+
+    void applyingAsPrimary(int group) {
+        if (running != null) {
+            running.node().replicas().stream()
+                    .filter(replica -> replica.id() == group)
+                    .forEach(replica -> cluster.audit().applying(replica.report()));
         }
     }
 

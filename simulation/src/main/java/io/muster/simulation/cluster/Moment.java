@@ -6,6 +6,7 @@ public enum Moment {
     /** A term, a vote or the progress of a recovery. */
     RECORD_SAVED("replica record saved"),
     ENTRY_LOGGED("entry logged"),
+    NEW_TERM_LOGGED("first entry of a term logged"),
     LOG_CUT_BACK("log cut back"),
     SNAPSHOT_BEGUN("snapshot begun"),
     SNAPSHOT_ADOPTED("snapshot adopted"),

@@ -55,7 +55,7 @@ public final class RunningNode {
         this.process = process;
         this.store = store;
         this.thread = new SimulatedThread(world, process, this::wakeDelay, this::turn);
-        WatchedStates states = new WatchedStates(cluster.setup().states(), machine::reached);
+        WatchedStates states = new WatchedStates(cluster.setup().states(), machine);
         Surroundings surroundings = new Surroundings(
                 cluster.setup().member(machine.id(), machine.index()),
                 store,

@@ -9,6 +9,7 @@ import io.muster.placement.ClusterMap;
 import io.muster.placement.HousekeepingSettings;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
+import io.muster.replication.Timing;
 import io.muster.simulation.kernel.Dice;
 import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
@@ -43,7 +44,7 @@ public final class Setup {
     public static Setup draw(Dice dice) {
         Setup setup = new Setup(dice.oneOf(1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7));
         if (dice.chance(0.9)) {
-            setup.groups(dice.between(1, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.REPLICAS);
+            setup.groups(dice.oneOf(1, 1, 2, 3, 4), setup.nodes >= 5 && dice.chance(0.5) ? 5 : ClusterMap.REPLICAS);
         }
         setup.relays = dice.between(1, 2);
         setup.networkLatency = dice.spread(50 * MICROSECOND, 10 * MILLISECOND);
@@ -57,6 +58,9 @@ public final class Setup {
                 dice.spread(2 << 10, 1 << 20),
                 dice.oneOf(500, 5_000),
                 dice.oneOf(2_000, 5_000, 120_000));
+        if (dice.chance(0.3)) {
+            setup.node = setup.node.withTiming(new Timing(40, 200));
+        }
         setup.node = setup.node.withHousekeeping(HousekeepingSettings.defaults()
                 .withGraceMillis(dice.oneOf(1_000, 3_000, 30_000))
                 .withSettleMillis(dice.oneOf(0, 300))

@@ -7,17 +7,16 @@ import io.muster.state.Replies;
 import io.muster.state.Slots;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a node's group states, tells the simulator what happens to them, and lets it take their digests. */
 final class WatchedStates implements GroupState.Factory {
     private final GroupState.Factory states;
-    private final Consumer<Moment> moments;
+    private final Machine machine;
 
-    WatchedStates(GroupState.Factory states, Consumer<Moment> moments) {
+    WatchedStates(GroupState.Factory states, Machine machine) {
         this.states = states;
-        this.moments = moments;
+        this.machine = machine;
     }
 
     @Override
@@ -27,7 +26,7 @@ final class WatchedStates implements GroupState.Factory {
 
     @Override
     public GroupState.Restorer restorer() {
-        moments.accept(Moment.REFILL_BEGUN);
+        machine.reached(Moment.REFILL_BEGUN);
         GroupState.Restorer restorer = states.restorer();
         return new GroupState.Restorer() {
             @Override
@@ -68,9 +67,9 @@ final class WatchedStates implements GroupState.Factory {
             long waiters = state.waiterCount();
             state.apply(call, origin, tag, full, replies);
             if (state.waiterCount() < waiters) {
-                moments.accept(Moment.RELEASE);
+                machine.reached(Moment.RELEASE);
             } else if (call.isSystem() && start() != Slots.DIRECTORY) {
-                moments.accept(Moment.RANGE_CALL);
+                machine.reached(Moment.RANGE_CALL);
             }
         }
 
@@ -83,14 +82,14 @@ final class WatchedStates implements GroupState.Factory {
         public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
             boolean answered = state.answerRetry(call, origin, tag, replies);
             if (answered) {
-                moments.accept(Moment.RETRY_RECOGNISED);
+                machine.reached(Moment.RETRY_RECOGNISED);
             }
             return answered;
         }
 
         @Override
         public GroupState splitOff(int slot) {
-            moments.accept(Moment.SPLIT);
+            machine.reached(Moment.SPLIT);
             return new Watched(state.splitOff(slot));
         }
 
@@ -136,6 +135,9 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+            if (!Replies.NONE.equals(replies)) {
+                machine.applyingAsPrimary(start());
+            }
             state.advance(elapsedMillis, clusterTime, replies);
         }
 

@@ -1,58 +1,62 @@
 package io.muster.simulation.cluster;
 
+import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.function.Consumer;
 
 /** Passes everything on to a node's store, and tells the simulator what it sees. */
 final class WatchedStore implements Store {
     private final Store store;
     private final Machine machine;
     private final Audit audit;
-    private final Consumer<Moment> moments;
+    private final SimulatedProcess life;
     private final Int2LongMap lastIndexByGroup = new Int2LongOpenHashMap();
+    private final Int2LongMap lastTermByGroup = new Int2LongOpenHashMap();
 
-    WatchedStore(Store store, Machine machine, Audit audit, Consumer<Moment> moments) {
+    WatchedStore(Store store, Machine machine, Audit audit, SimulatedProcess life) {
         this.store = store;
         this.machine = machine;
         this.audit = audit;
-        this.moments = moments;
+        this.life = life;
     }
 
     @Override
     public void append(int group, long index, long term, byte[] entry) {
-        audit.appended(machine, group, index, term, entry);
-        if (lastIndexByGroup.put(group, index) >= index) {
-            moments.accept(Moment.LOG_CUT_BACK);
-        }
-        moments.accept(Moment.ENTRY_LOGGED);
         store.append(group, index, term, entry);
+        long ticket = store.written();
+        audit.appended(
+                new Audit.EntryId(group, index, term),
+                new Audit.Copy(machine, entry, () -> store.synced() >= ticket || !life.isAlive()));
+        if (lastIndexByGroup.put(group, index) >= index) {
+            machine.reached(Moment.LOG_CUT_BACK);
+        }
+        machine.reached(lastTermByGroup.put(group, term) < term ? Moment.NEW_TERM_LOGGED : Moment.ENTRY_LOGGED);
     }
 
     @Override
     public void saveRecord(int key, byte[] record) {
         if (key >= 0) {
-            moments.accept(Moment.RECORD_SAVED);
+            machine.reached(Moment.RECORD_SAVED);
         }
         store.saveRecord(key, record);
     }
 
     @Override
     public SnapshotWriter beginSnapshot(int group) {
-        moments.accept(Moment.SNAPSHOT_BEGUN);
+        machine.reached(Moment.SNAPSHOT_BEGUN);
         return store.beginSnapshot(group);
     }
 
     @Override
     public void adopt(int group, SnapshotWriter finished, long index, boolean keepLater) {
-        moments.accept(Moment.SNAPSHOT_ADOPTED);
+        machine.reached(Moment.SNAPSHOT_ADOPTED);
         store.adopt(group, finished, index, keepLater);
     }
 
     @Override
     public void erase(int group) {
-        moments.accept(Moment.REPLICA_ERASED);
+        machine.reached(Moment.REPLICA_ERASED);
         lastIndexByGroup.remove(group);
         store.erase(group);
     }

@@ -49,7 +49,7 @@ final class DiskLosses {
     void rollBack(Machine machine) {
         List<MemoryDisk.Copy> copies = backups.get(machine);
         if (copies != null) {
-            machine.drive().disk().restore(dice.pick(copies));
+            machine.drive().disk().restore(dice.chance(0.5) ? copies.getLast() : dice.pick(copies));
         }
     }
 

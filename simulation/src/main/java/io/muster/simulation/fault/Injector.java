@@ -64,6 +64,7 @@ final class Injector {
             case PAUSE -> undoLater(victim.pause());
             case CLOCK_JUMP -> jumpClock(victim);
             case ISOLATION -> isolate(victim);
+            case DEPOSED_PRIMARY -> depose(victim);
             case PARTITION -> cut(PeerNetwork.around(several(victim).toArray(Machine[]::new)));
             case ONE_WAY_PARTITION -> cut(oneWay(victim));
             case PARTIAL_PARTITION -> cut(PeerNetwork.between(victim, dice.pick(cluster.members())));
@@ -103,7 +104,9 @@ final class Injector {
     }
 
     void undoAll() {
-        List.copyOf(undos).forEach(this::undo);
+        while (!undos.isEmpty()) {
+            undo(undos.iterator().next());
+        }
     }
 
     private void takeDown(Machine machine, Consumer<Machine> how) {
@@ -161,6 +164,24 @@ final class Injector {
         if (dice.chance(0.3)) {
             machine.hideFromClients(duration());
         }
+    }
+
+    /** It sleeps through an election, and wakes with one companion, which may have forgotten that election (D3). */
+    private void depose(Machine sleeper) {
+        Machine companion = dice.pick(cluster.members());
+        MemoryDisk.Copy beforeElection = companion.drive().disk().copy();
+        PeerNetwork.Cut alone = cluster.network().drop(PeerNetwork.around(sleeper));
+        Runnable resume = sleeper.pause();
+        undoAfter(dice.nextLong(500 * MILLISECOND, 1500 * MILLISECOND), () -> {
+            alone.heal();
+            resume.run();
+            cut(PeerNetwork.around(sleeper, companion));
+            if (dice.chance(0.5) && companion.equals(diskLosses.claim(companion))) {
+                companion.crash();
+                companion.drive().disk().restore(beforeElection);
+                companion.start();
+            }
+        });
     }
 
     private Predicate<Packet> oneWay(Machine machine) {

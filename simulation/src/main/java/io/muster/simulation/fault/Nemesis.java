@@ -28,6 +28,7 @@ public final class Nemesis {
     private final Map<Moment, Fault> ambushes = new EnumMap<>(Moment.class);
     private final long meanGap;
     private final double ambushShare;
+    private final double persistence;
     private boolean stopped;
 
     /** It starts at once. */
@@ -38,6 +39,7 @@ public final class Nemesis {
         this.injector = new Injector(cluster, dice.split());
         this.meanGap = dice.spread(100 * MILLISECOND, SECOND);
         this.ambushShare = dice.oneOf(0, 3, 6) / 10.0;
+        this.persistence = dice.oneOf(0, 4, 7) / 10.0;
         double share = dice.nextDouble(0.1, 0.7);
         while (lots.isEmpty()) {
             for (Fault fault : Fault.values()) {
@@ -66,13 +68,19 @@ public final class Nemesis {
                 Moment moment = dice.chance(0.3) ? Moment.ENTRY_LOGGED : dice.pick(List.of(Moment.values()));
                 ambushes.put(moment, dice.pick(lots));
             } else {
-                injector.inject(dice.pick(lots), dice.pick(cluster.members()));
+                injector.inject(dice.pick(lots), victim());
             }
             scheduleNext();
         });
     }
 
-    /** Strikes just after the moment, mostly at the node that reached it. */
+    /** Primaries get more than their share. */
+    private Machine victim() {
+        int primary = dice.chance(0.4) ? cluster.health().primaryOf(0) : -1;
+        return primary >= 0 ? cluster.machineOf(primary) : dice.pick(cluster.members());
+    }
+
+    /** Strikes just after the moment, mostly at the node that reached it, and may lie in wait for what follows. */
     private void spring(Machine machine, Moment moment) {
         Fault fault = ambushes.remove(moment);
         if (fault != null) {
@@ -80,6 +88,9 @@ public final class Nemesis {
                 if (!stopped) {
                     world.count("nemesis", "ambush at: " + moment.description());
                     injector.inject(fault, dice.chance(0.7) ? machine : dice.pick(cluster.members()));
+                    if (dice.chance(persistence)) {
+                        ambushes.put(dice.chance(0.5) ? moment : Moment.NEW_TERM_LOGGED, dice.pick(lots));
+                    }
                 }
             });
         }

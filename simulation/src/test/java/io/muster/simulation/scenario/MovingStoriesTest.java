@@ -20,11 +20,13 @@ import io.muster.state.Slots;
 import io.muster.storage.Store;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MovingStoriesTest extends Story {
     private static final int CHILD = Slots.COUNT / 2;
+    private static final String IN_PARENT = tagIn(0, Slots.COUNT / 64);
 
     @Test
     void m1_aPrimaryCutOffInTheMiddleOfAMoveMakesNoFurtherChange() {
@@ -92,16 +94,28 @@ class MovingStoriesTest extends Story {
         add(1);
         cluster.operator().join();
         within(MINUTE, () -> cluster.newestMap().group(GROUP).splitAt() == CHILD);
-        Cut withoutC = network.drop(around(c));
-        until(a, Moment.SPLIT);
+        world.runUntil(() -> replicaOn(a).end() == CHILD, MINUTE);
         b.crash();
+        overflowTheParentsLog();
 
-        withoutC.heal();
-        world.runFor(5 * SECOND);
         b.start();
-        within(5 * SECOND, () -> replicaOn(b).end() < Slots.COUNT);
-        wipe(a);
-        a.start();
+        assertThat(replicaOn(b).end()).isEqualTo(Slots.COUNT);
+        until(b, Moment.SPLIT);
+        assertThat(b.replica(CHILD).orElseThrow().objects()).isEqualTo(1);
+    }
+
+    @Test
+    void m4_aBackupThatMissedASplitDoesNotCountAsASecondLostDisk() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        c.crash();
+        within(MINUTE, () -> b.replica(CHILD).isPresent());
+        overflowTheParentsLog();
+
+        wipe(b);
+        b.start();
+        c.start();
         assertReturns(send(GET), 1);
     }
 
@@ -142,6 +156,11 @@ class MovingStoriesTest extends Story {
 
         cut.heal();
         untilHealthy();
+    }
+
+    private void overflowTheParentsLog() {
+        SimulatedClient filler = clientOf(a);
+        IntStream.range(0, 200).forEach(_ -> resultOf(filler.call(Request.of("counter", IN_PARENT, "add", 1))));
     }
 
     private static List<Integer> groupsOn(Machine machine) {

@@ -32,11 +32,7 @@ abstract class Story {
     static final int LOG_BYTES = 4096;
 
     /** Its objects are in the upper half of the slots, which a split takes from the group. */
-    static final String TAG = Stream.iterate(0, i -> i + 1)
-            .map(i -> "{" + i + "}")
-            .filter(tag -> Slots.ofName(tag) >= Slots.COUNT / 2)
-            .findFirst()
-            .orElseThrow();
+    static final String TAG = tagIn(Slots.COUNT / 2, Slots.COUNT);
 
     static final Request ADD = Request.of("counter", TAG + "trees", "add", 1);
     static final Request GET = Request.of("counter", TAG + "trees", "get");
@@ -50,6 +46,14 @@ abstract class Story {
 
     Story() {
         untilHealthy();
+    }
+
+    static String tagIn(int startSlot, int endSlot) {
+        return Stream.iterate(0, i -> i + 1)
+                .map(i -> "{" + i + "}")
+                .filter(tag -> Slots.ofName(tag) >= startSlot && Slots.ofName(tag) < endSlot)
+                .findFirst()
+                .orElseThrow();
     }
 
     Setup setup() {
