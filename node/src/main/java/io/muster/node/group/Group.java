@@ -218,6 +218,7 @@ public final class Group {
      * that logged it, so each of those must make the child, or the child's only copy could be the primary's (M4).
      */
     void applySplitsOf(Membership committed) {
+        noticeLeadership();
         replica.commitSplitsOf(committed);
         applyCommitted(Long.MAX_VALUE);
     }
