@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
     @Test
@@ -29,6 +31,13 @@ class SeedsTest {
                         "worker run twice at once",
                         "worker thawed after its namespace had gone",
                         "training run completed");
+    }
+
+    /** A seed tells another story once the code changes, so the lasting guards are the stories in {@code scenario}. */
+    @ParameterizedTest
+    @ValueSource(longs = {68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517})
+    void aSeedThatOnceFailedPasses(long seed) {
+        assertThat(SeededRun.run(seed, null).violation()).isNull();
     }
 
     @Test
