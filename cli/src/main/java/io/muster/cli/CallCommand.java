@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.ObjectType;
 import io.muster.protocol.Limits;
+import io.muster.server.text.ValueText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -162,7 +163,7 @@ final class CallCommand implements Callable<Integer> {
             if (word.startsWith("--")) {
                 throw CommandFailure.wrongUsage("unknown option " + word + " (as text, write it '\"" + word + "\"')");
             }
-            arguments.add(arguments.isEmpty() && isAlwaysText(word) ? word : ValueText.parse(word));
+            arguments.add(ValueText.parseArgument(type, method, arguments.size(), word));
         }
         if (file != null) {
             try (InputStream in = Files.newInputStream(file)) {
@@ -174,15 +175,5 @@ final class CallCommand implements Callable<Integer> {
             }
         }
         return arguments.toArray();
-    }
-
-    /** A map's key and the reason for an abort are text even if they look like something else. */
-    private boolean isAlwaysText(String firstWord) {
-        return switch (type + " " + method) {
-            case "map merge-all" -> false;
-            case "map page" -> !firstWord.equals("null");
-            case "barrier abort" -> true;
-            default -> type.equals("map");
-        };
     }
 }

@@ -42,6 +42,8 @@ import picocli.CommandLine.ScopeType;
             BenchCommand.class,
             StatusCommand.class,
             WhereCommand.class,
+            ObjectsCommand.class,
+            BarriersCommand.class,
             InitCommand.class,
             NodeCommand.class,
             SafeToStopCommand.class,

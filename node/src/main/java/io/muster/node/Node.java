@@ -64,6 +64,7 @@ public final class Node {
     private final long startedAt;
     private volatile ClusterMap map;
     private volatile boolean serving;
+    private byte[] activity = {};
     private boolean stopping;
     private boolean hadInput;
     private long nextTickAt;
@@ -179,6 +180,23 @@ public final class Node {
 
     public boolean isRemoved() {
         return housekeeper.isRemoved();
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public boolean isServing() {
+        return serving;
+    }
+
+    /** Sets what an operator gets from {@code $node activity}. The node does not look inside. */
+    public void publishActivity(byte[] latest) {
+        activity = latest;
+    }
+
+    byte[] activity() {
+        return activity;
     }
 
     public ClusterMap map() {

@@ -25,6 +25,10 @@ final class NodeMethods {
             return switch (call.method().toString()) {
                 case "status" -> Values.result(node.status().encode());
                 case "map" -> Values.result(node.map().encode());
+                case "activity" ->
+                    role == Role.OPERATOR
+                            ? Values.result(node.activity())
+                            : Status.DENIED.result("only an operator may see a node's activity");
                 case "force-recovery" ->
                     role == Role.OPERATOR
                             ? forceRecovery(new ByteReader(bytes, call.argumentsOffset(), call.argumentsLength()))

@@ -8,30 +8,14 @@ import io.muster.server.net.FrameReader;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.socket.ServerSocketChannel;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The node's one port for clients and peers. It deals new connections out to the relays in turn. */
-final class Listener extends ChannelInboundHandlerAdapter {
-    private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
-
-    /** Room for a whole fleet that connects at once. The kernel lowers it to net.core.somaxconn. */
-    private static final int BACKLOG = 65_535;
-
-    private static final int ACCEPTS_PER_TURN = 256;
-    private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
-
+final class Listener {
     private final RecvByteBufAllocator reads =
             new FixedRecvByteBufAllocator(RelayHost.READ_BYTES).maxMessagesPerRead(16);
     private final Address address;
@@ -52,7 +36,7 @@ final class Listener extends ChannelInboundHandlerAdapter {
         try {
             address.checkFree();
         } catch (IOException e) {
-            throw cannotListen(e);
+            throw Acceptor.cannotListen(address, e);
         }
         thread = new EventThread("listener", transport);
         thread.start();
@@ -63,17 +47,7 @@ final class Listener extends ChannelInboundHandlerAdapter {
         if (bound) {
             return;
         }
-        ServerSocketChannel channel = transport.listeners().newChannel();
-        channel.config()
-                .setBacklog(BACKLOG)
-                .setReuseAddress(true)
-                .setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_TURN));
-        channel.pipeline().addLast(this);
-        thread.loop().register(channel).syncUninterruptibly();
-        ChannelFuture binding = channel.bind(address.resolve()).awaitUninterruptibly();
-        if (!binding.isSuccess()) {
-            throw cannotListen(binding.cause());
-        }
+        new Acceptor(thread, this::accept).bind(address, transport);
         bound = true;
     }
 
@@ -86,13 +60,7 @@ final class Listener extends ChannelInboundHandlerAdapter {
         thread.stop();
     }
 
-    private StartFailure cannotListen(Throwable cause) {
-        return new StartFailure("cannot listen on " + address + ": " + cause.getMessage());
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object accepted) {
-        Channel channel = (Channel) accepted;
+    private void accept(Channel channel) {
         Destinations ready = destinations;
         if (!descriptors.accepted().tryAcquire()) {
             channel.unsafe().closeForcibly();
@@ -114,15 +82,6 @@ final class Listener extends ChannelInboundHandlerAdapter {
         channel.pipeline().addLast(reader);
         owner.loop().register(channel);
         channel.closeFuture().addListener(_ -> descriptors.accepted().release());
-    }
-
-    /** Accepting again at once would spin while descriptors are short. */
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        LOG.warn("Cannot accept a connection: {}", cause.toString());
-        ChannelConfig config = context.channel().config();
-        config.setAutoRead(false);
-        thread.after(PAUSE_AFTER_FAILURE_MILLIS, () -> config.setAutoRead(true));
     }
 
     /** For a connection that is refused whatever it says. */

@@ -1,5 +1,6 @@
 package io.muster.server;
 
+import io.muster.client.Muster;
 import io.muster.node.Node;
 import io.muster.node.NodeSettings;
 import io.muster.node.Seat;
@@ -12,17 +13,24 @@ import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
+import io.muster.server.monitor.HttpPort;
+import io.muster.server.monitor.Monitor;
+import io.muster.server.monitor.Traffic;
+import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.RedisPort;
 import io.muster.state.GroupStates;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.random.RandomGeneratorFactory;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,16 +43,26 @@ public final class Server implements PeerNetwork.Receiver {
     private final EventThread nodeThread;
     private final PeerNetwork peers;
     private final Node node;
+    private final Traffic traffic = new Traffic();
+    private final Function<String, @Nullable Role> authenticate = _ -> Role.OPERATOR;
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
     private final CompletableFuture<Void> readyToStop = new CompletableFuture<>();
     private boolean stopping;
 
-    private Server(ServerSettings settings, Seat seat, DataFolder folder, EventThread nodeThread, Transport transport) {
+    private Server(
+            ServerSettings settings,
+            Seat seat,
+            DataFolder folder,
+            EventThread nodeThread,
+            Transport transport,
+            SidePorts sidePorts) {
         this.nodeThread = nodeThread;
         PeerNetwork.Identity identity = new PeerNetwork.Identity(
                 seat.map().clusterId(), seat.node(), settings.whereabouts().address());
         peers = new PeerNetwork(identity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
-        Member self = settings.whereabouts().asMember(seat.node(), seat.map().member(seat.node()));
+        Member self = sidePorts
+                .advertise(settings.whereabouts())
+                .asMember(seat.node(), seat.map().member(seat.node()));
         List<ObjectType> types = Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
                 .toList();
         byte[] seed = new byte[32];
@@ -68,11 +86,14 @@ public final class Server implements PeerNetwork.Receiver {
         Transport transport = Transport.best();
         EventThread nodeThread = new EventThread("node", transport);
         DataFolder folder = new DataFolder(settings.data(), nodeThread);
-        Listener listener = new Listener(settings.listen(), transport, Descriptors.ofThisProcess());
+        Descriptors descriptors = Descriptors.ofThisProcess();
+        Listener listener = new Listener(settings.listen(), transport, descriptors);
+        SidePorts sidePorts = new SidePorts(settings, transport, descriptors);
         Seat seat = takeSeat(settings, folder, listener);
-        Server server = new Server(settings, seat, folder, nodeThread, transport);
+        Server server = new Server(settings, seat, folder, nodeThread, transport, sidePorts);
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);
         listener.serve(relays, server.peers);
+        server.serveSidePorts(sidePorts, relays, settings.whereabouts().address());
         LOG.info(
                 "Node {} of cluster {} listens on {} ({}; relays: {})",
                 seat.node(),
@@ -147,8 +168,17 @@ public final class Server implements PeerNetwork.Receiver {
         return relays;
     }
 
+    private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
+        Monitor monitor = new Monitor(node, nodeThread, traffic, ports.thread());
+        ports.serve(
+                new RedisPort(node.map().clusterId(), authenticate, MEMORY_BYTES),
+                relays,
+                new HttpPort(monitor, address.toString(), Muster::builder, authenticate));
+    }
+
     private RelayHost hostRelay(EventThread thread, ClientMemory memory) {
-        RelayHost host = new RelayHost(node.newRelay(thread), thread, memory, _ -> Role.OPERATOR);
+        RelayHost host = new RelayHost(node.newRelay(thread), thread, memory, authenticate);
+        host.relay().meterWith(traffic.newMeter());
         thread.afterEachBatch(host::turn);
         return host;
     }

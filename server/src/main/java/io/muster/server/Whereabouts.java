@@ -17,6 +17,8 @@ public record Whereabouts(
         @Nullable Integer http,
         @Nullable String zone,
         @Nullable String machine) {
+    static final int NO_PORT = 0;
+
     private static final int RESP_OFFSET = 1000;
     private static final int HTTP_OFFSET = 2000;
 
@@ -29,14 +31,26 @@ public record Whereabouts(
         return Member.of(
                 id,
                 address.toString(),
-                sidePort(resp, RESP_OFFSET),
-                sidePort(http, HTTP_OFFSET),
+                describe(respPort()),
+                describe(httpPort()),
                 Objects.requireNonNullElse(zone, before == null ? "" : before.zone()),
                 Objects.requireNonNullElse(machine, address.host()));
     }
 
-    private String sidePort(@Nullable Integer given, int offset) {
+    public int respPort() {
+        return sidePort(resp, RESP_OFFSET);
+    }
+
+    public int httpPort() {
+        return sidePort(http, HTTP_OFFSET);
+    }
+
+    private String describe(int port) {
+        return port == NO_PORT ? "" : address.withPort(port).toString();
+    }
+
+    private int sidePort(@Nullable Integer given, int offset) {
         int port = Objects.requireNonNullElse(given, address.port() + offset);
-        return port < 1 || port > Address.MAX_PORT ? "" : address.withPort(port).toString();
+        return port > Address.MAX_PORT ? NO_PORT : port;
     }
 }

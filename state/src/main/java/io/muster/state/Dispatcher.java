@@ -24,6 +24,10 @@ final class Dispatcher {
 
     /** Runs a call that has skipped the log. */
     void read(@Nullable Namespace space, CallView call, long key) {
+        if (RedisCall.handles(call)) {
+            new RedisCall(this, host, space, key, false, Replies.NONE).run(call);
+            return;
+        }
         try {
             Types.Method method = types.methodOf(call);
             if (method.effect() != Effect.READS) {
@@ -38,6 +42,10 @@ final class Dispatcher {
 
     /** Runs a committed call. Returns false, having done nothing, if it needs room and the node is full. */
     boolean apply(Namespace space, CallView call, long key, boolean full, Replies replies) {
+        if (RedisCall.handles(call)) {
+            new RedisCall(this, host, space, key, full, replies).run(call);
+            return true;
+        }
         try {
             Types.Method method = types.methodOf(call);
             StoredObject found = find(space, key, call, method.type());

@@ -93,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
     public static int freePorts() {
         return ThreadLocalRandom.current()
                 .ints(100, FIRST_SPARE_PORT, LAST_SPARE_PORT)
-                .filter(first -> IntStream.range(first, first + MAX_NODES).allMatch(LocalCluster::isFree))
+                .filter(first -> IntStream.range(first, first + MAX_NODES).allMatch(LocalCluster::isFreeWithSidePorts))
                 .findFirst()
                 .orElseThrow(() -> CommandFailure.refused("found no free ports"));
     }
@@ -280,6 +280,11 @@ public final class LocalCluster implements AutoCloseable {
         FileChannel file = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         file.lock();
         return file;
+    }
+
+    private static boolean isFreeWithSidePorts(int port) {
+        Whereabouts node = Whereabouts.of(new Address("127.0.0.1", port), null);
+        return isFree(port) && isFree(node.respPort()) && isFree(node.httpPort());
     }
 
     private static boolean isFree(int port) {

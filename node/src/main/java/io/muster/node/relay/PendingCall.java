@@ -19,6 +19,7 @@ final class PendingCall {
     int group;
     boolean isRead;
     long receivedAt;
+    long meterNote;
     long resendAt;
     long resendEveryMillis;
 

@@ -51,6 +51,7 @@ public final class Relay {
     private final List<Session> toFlush = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private final ReplyBatch.Reader replyReader = this::onReply;
+    private CallMeter meter = CallMeter.NONE;
     private int[] groupIds;
     private long nextScanAt;
 
@@ -75,6 +76,15 @@ public final class Relay {
     /** A connection from inside the node, which needs no hello and is never told to move. */
     public Session openTrusted(Connection connection, Role role) {
         return new Session(this, connection, _ -> role, role);
+    }
+
+    public void meterWith(CallMeter newMeter) {
+        meter = newMeter;
+    }
+
+    /** For the stamps of a trusted connection's calls. */
+    public long clusterTime() {
+        return home.clusterTime();
     }
 
     public boolean hasPending() {
@@ -155,6 +165,7 @@ public final class Relay {
         call.slot = slot;
         call.isRead = view.isRead();
         call.receivedAt = home.nowMillis();
+        call.meterNote = meter.began(view);
         call.resendEveryMillis = FIRST_RESEND_MILLIS;
         if (slot >= 0) {
             send(call, view.isRetry());
@@ -188,12 +199,14 @@ public final class Relay {
         if (call == null) {
             return; // The answer to a second copy.
         }
-        if (Status.of(bytes[offset]).outcome() == Status.Outcome.SEND_AGAIN) {
+        Status status = Status.of(bytes[offset]);
+        if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             defer(call);
             return;
         }
         Session session = Objects.requireNonNull(call.session);
         long requestId = call.requestId;
+        meter.ended(call.meterNote, status);
         pending.remove(call);
         session.reply(requestId, bytes, offset, length);
     }

@@ -24,15 +24,15 @@ public final class ClientMemory {
         return unsent;
     }
 
-    static final class Allowance {
+    public static final class Allowance {
         private final long limit;
         private final AtomicLong taken = new AtomicLong();
 
-        private Allowance(long limit) {
+        public Allowance(long limit) {
             this.limit = limit;
         }
 
-        boolean tryTake(long bytes) {
+        public boolean tryTake(long bytes) {
             return tryTakeUpTo(limit, bytes);
         }
 
@@ -41,7 +41,7 @@ public final class ClientMemory {
             return tryTakeUpTo(limit - limit / 4, bytes);
         }
 
-        void giveBack(long bytes) {
+        public void giveBack(long bytes) {
             taken.addAndGet(-bytes);
         }
 

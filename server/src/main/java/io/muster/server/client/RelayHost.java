@@ -34,6 +34,10 @@ public final class RelayHost {
         this.authenticate = authenticate;
     }
 
+    public Relay relay() {
+        return relay;
+    }
+
     public EventThread thread() {
         return thread;
     }

@@ -1,4 +1,4 @@
-package io.muster.cli;
+package io.muster.server.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

@@ -1,4 +1,4 @@
-package io.muster.cli;
+package io.muster.server.text;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.muster.protocol.SparseDoubles;
@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Values as they are typed and printed on the command line. */
-final class ValueText {
+/** Values as they are typed and printed on the command line and the Redis port. */
+public final class ValueText {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?((\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?|Infinity)|NaN");
@@ -25,7 +25,7 @@ final class ValueText {
     private ValueText() {}
 
     /** Throws {@link IllegalArgumentException} for text that starts like a form and does not keep to it. */
-    static @Nullable Object parse(String text) {
+    public static @Nullable Object parse(String text) {
         if (NUMBER.matcher(text).matches()) {
             return number(text);
         } else if (text.startsWith(BYTES_PREFIX)) {
@@ -40,7 +40,12 @@ final class ValueText {
         return isVector ? vector(parts.stream().map(ValueText::number).toList()) : text;
     }
 
-    static String format(@Nullable Object value) {
+    /** As {@link #parse}, for the argument at this index of a method. */
+    public static @Nullable Object parseArgument(String type, String method, int index, String text) {
+        return index == 0 && isAlwaysText(type, method, text) ? text : parse(text);
+    }
+
+    public static String format(@Nullable Object value) {
         return switch (value) {
             case null -> "null";
             case long[] longs -> commas(Arrays.stream(longs).boxed());
@@ -50,8 +55,18 @@ final class ValueText {
                 formatSparse(length, indices, Arrays.stream(values).boxed().toList());
             case SparseDoubles(int length, int[] indices, double[] values) ->
                 formatSparse(length, indices, Arrays.stream(values).boxed().toList());
-            case List<?> _, Map<?, ?> _ -> Json.line(value);
+            case List<?> _, Map<?, ?> _ -> JsonText.line(value);
             default -> value.toString();
+        };
+    }
+
+    /** A map's key and the reason for an abort are text even if they look like something else. */
+    private static boolean isAlwaysText(String type, String method, String firstWord) {
+        return switch (type + " " + method) {
+            case "map merge-all" -> false;
+            case "map page" -> !firstWord.equals("null");
+            case "barrier abort" -> true;
+            default -> type.equals("map");
         };
     }
 
@@ -92,7 +107,7 @@ final class ValueText {
 
     private static @Nullable Object json(String text) {
         try {
-            return withVectors(Json.MAPPER.readValue(text, Object.class));
+            return withVectors(JsonText.MAPPER.readValue(text, Object.class));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("an argument is not valid JSON: " + e.getOriginalMessage(), e);
         }

@@ -1,0 +1,37 @@
+package io.muster.cli;
+
+import io.muster.client.Namespace;
+import io.muster.server.monitor.Inspector;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What the commands that look inside the groups share. */
+final class InspectionOptions {
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--timeout", paramLabel = "TIME", description = "For each group's answer. Default: 10s.")
+    private Duration timeout = Duration.ofSeconds(10);
+
+    Inspector inspector() {
+        return new Inspector(() -> cluster.client().deadline(timeout));
+    }
+
+    static Namespace find(Inspector inspector, String nameOrToken) {
+        return inspector.namespaces().stream()
+                .filter(namespace -> namespace.name().equals(nameOrToken)
+                        || namespace.token().equals(nameOrToken))
+                .findFirst()
+                .orElseThrow(() -> CommandFailure.refused("there is no namespace " + nameOrToken));
+    }
+
+    /** One line, in which users' names can neither break a column nor steer the terminal. */
+    static String columns(Object... cells) {
+        return Arrays.stream(cells)
+                .map(cell -> cell.toString().replaceAll("\\p{Cc}", "?"))
+                .collect(Collectors.joining("\t"));
+    }
+}

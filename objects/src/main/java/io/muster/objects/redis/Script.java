@@ -1,0 +1,130 @@
+package io.muster.objects.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Redis commands on the keys of one slot, which run in order as a single call: so they are atomic, and run once. The
+ * call's result is a list of how many of them ran and the bytes of their replies.
+ *
+ * @param version of Redis's protocol, for the replies
+ * @param whole whether all must run. If not, it stops once the replies are long, and the rest are sent again.
+ */
+public record Script(int version, boolean whole, List<Step> steps) {
+    public static final String TYPE = "@redis";
+    public static final String METHOD = "run";
+
+    /** Leaves room in the result for one more reply of any size. */
+    private static final int LONG_REPLIES_BYTES = 24 << 10;
+
+    private static final int MAX_REPLIES_BYTES = Limits.MAX_PAYLOAD_BYTES - 32;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Step(Command command, byte[][] words) {}
+
+    public boolean onlyReads() {
+        return steps.stream().allMatch(step -> step.command.onlyReads());
+    }
+
+    public void write(ByteWriter out) {
+        out.u8(version).bool(whole).varint(steps.size());
+        for (Step step : steps) {
+            out.varint(step.words.length);
+            for (byte[] word : step.words) {
+                out.blob(word);
+            }
+        }
+    }
+
+    /** Throws {@link MalformedException}. */
+    public static Script read(ByteReader in) {
+        int version = in.u8();
+        boolean whole = in.bool();
+        List<Step> steps = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            byte[][] words = new byte[in.count()][];
+            for (int i = 0; i < words.length; i++) {
+                words[i] = in.raw(in.upTo(Command.MAX_WORD_BYTES));
+            }
+            Command command = words.length == 0 ? null : Command.named(Scalars.keyword(words[0]));
+            if (command == null) {
+                throw new MalformedException("not a command");
+            }
+            steps.add(new Step(command, words));
+        }
+        return new Script(version, whole, steps);
+    }
+
+    /** Returns the call's result. */
+    public byte[] run(Keyspace space) {
+        if (whole && space.isFull() && !onlyReads()) {
+            return Status.FULL.result("a node is short of memory or disk, so the transaction did not run");
+        }
+        Resp replies = new Resp(new ByteWriter(), version);
+        Resp reply = new Resp(new ByteWriter(), version);
+        long ran = 0;
+        for (Step step : steps) {
+            if (!whole && replies.out().size() >= LONG_REPLIES_BYTES) {
+                break;
+            }
+            if (!isOverLimit(replies) || !step.command.onlyReads()) {
+                run(step, space, reply);
+            }
+            if (!isOverLimit(replies)) {
+                replies.out().raw(reply.out().array(), 0, reply.out().size());
+            }
+            ran++;
+        }
+        return isOverLimit(replies) && whole
+                ? Status.FAILED.result("the transaction ran, but its replies are over the limit of 16 MiB")
+                : Values.result(List.of(ran, replies.out().toArray()));
+    }
+
+    static boolean isOverLimit(Resp reply) {
+        return reply.out().size() > MAX_REPLIES_BYTES;
+    }
+
+    private static void run(Step step, Keyspace space, Resp reply) {
+        reply.out().clear();
+        RedisError error;
+        try {
+            if (!step.command.keysOf(step.words).stream().allMatch(space::holds)) {
+                throw RedisError.crossSlot();
+            }
+            if (space.isFull() && step.command.effect == Effect.GROWS) {
+                throw RedisError.full();
+            }
+            step.command.body.run(space, step.words, reply);
+            // No stored value is this long, so only a command that reads several can be, and it has changed nothing.
+            if (reply.out().size() <= MAX_REPLIES_BYTES - LONG_REPLIES_BYTES) {
+                return;
+            }
+            error = new RedisError("ERR the reply is over the limit of 16 MiB");
+        } catch (RedisError refused) {
+            error = refused;
+        } catch (Refusal refusal) {
+            error = translate(refusal.result());
+        }
+        reply.out().clear();
+        reply.error(error.reply());
+    }
+
+    private static RedisError translate(byte[] result) {
+        return switch (Status.of(result[0])) {
+            case WRONG_TYPE -> RedisError.wrongType();
+            case OVERFLOW -> Scalars.overflow();
+            case FULL -> RedisError.full();
+            default -> new RedisError("ERR " + new String(result, 1, result.length - 1, UTF_8));
+        };
+    }
+}

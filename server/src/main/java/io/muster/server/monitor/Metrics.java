@@ -1,0 +1,124 @@
+package io.muster.server.monitor;
+
+import io.muster.node.NodeStatus;
+import io.muster.placement.Member;
+import io.muster.placement.ReplicaReport;
+import io.muster.protocol.Status;
+import io.muster.state.Slots;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/** One scrape of a node's metrics. No label holds a user's text, so the number of series is fixed. */
+final class Metrics {
+    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+
+    private Metrics() {}
+
+    static byte[] scrape(Monitor monitor) throws IOException {
+        Metrics metrics = new Metrics();
+        Monitor.Look look = monitor.look();
+        metrics.addTraffic(monitor.traffic());
+        metrics.addNode(look);
+        metrics.addReplicas(look.status());
+        JvmMemoryMetrics.builder().register(metrics.registry);
+        JvmGarbageCollectorMetrics.builder().register(metrics.registry);
+        ProcessMetrics.builder().register(metrics.registry);
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter.create().write(out, metrics.registry.scrape());
+        return out.toByteArray();
+    }
+
+    private void addTraffic(Traffic traffic) {
+        registry.register(traffic.latency);
+        CounterWithCallback.builder()
+                .name("muster_calls_total")
+                .help("Calls that this node has answered for its clients.")
+                .labelNames("status")
+                .callback(series -> Arrays.stream(Status.values())
+                        .filter(status -> status.outcome() != Status.Outcome.SEND_AGAIN)
+                        .forEach(status -> series.call(traffic.calls(status), label(status))))
+                .register(registry);
+    }
+
+    private void addNode(Monitor.Look look) {
+        NodeStatus status = look.status();
+        gauge("ready", "1 if the node takes calls and none of its replicas is recovering.", look.isReady() ? 1 : 0);
+        gauge("full", "1 if the node is short of memory or disk.", status.full() ? 1 : 0);
+        gauge("log_bytes", "The size of the write-ahead log.", status.logBytes());
+        gauge("map_version", "The version of the cluster map that the node has.", status.mapVersion());
+        gauge(
+                "groups_unsettled",
+                "The cluster's groups that are yet to finish a move or a split.",
+                look.map().groups().stream().filter(group -> !group.isSettled()).count());
+        counter("digests_compared_total", "Comparisons of a replica with a peer's.", status.digestsCompared());
+        counter("digest_mismatches_total", "Comparisons that differed, which is a bug.", status.digestMismatches());
+        List<Member> members = look.map().members();
+        GaugeWithCallback.builder()
+                .name("muster_members")
+                .help("The cluster's nodes, as this one knows them.")
+                .labelNames("state")
+                .callback(series -> Arrays.stream(Member.State.values())
+                        .forEach(state -> series.call(
+                                members.stream()
+                                        .filter(member -> member.state() == state)
+                                        .count(),
+                                label(state))))
+                .register(registry);
+    }
+
+    private void addReplicas(NodeStatus status) {
+        List<ReplicaReport> all = status.replicas();
+        List<ReplicaReport> held =
+                all.stream().filter(each -> each.group() != Slots.DIRECTORY).toList();
+        List<ReplicaReport> led =
+                held.stream().filter(each -> each.primary() == status.node()).toList();
+        gauge("replicas", "Replicas on this node, without the directory.", held.size());
+        gauge("primaries", "Those of them that are primaries.", led.size());
+        gauge("replicas_recovering", "Replicas yet to catch up.", sum(all, each -> each.recovering() ? 1 : 0));
+        gauge("replicas_without_primary", "Replicas that know none.", sum(all, each -> each.primary() < 0 ? 1 : 0));
+        gauge(
+                "backups_lagging",
+                "Silent or far behind this node's primaries.",
+                sum(all, each -> each.lagging().size()));
+        gauge("state_bytes", "An estimate of the memory that the replicas hold.", sum(all, ReplicaReport::bytes));
+        gauge("objects", "Objects in the groups that this node leads.", sum(led, ReplicaReport::objects));
+        gauge("waiters", "Calls waiting in the groups that this node leads.", sum(led, ReplicaReport::waiters));
+    }
+
+    private void gauge(String name, String help, long value) {
+        GaugeWithCallback.builder()
+                .name("muster_" + name)
+                .help(help)
+                .callback(series -> series.call(value))
+                .register(registry);
+    }
+
+    private void counter(String name, String help, long value) {
+        CounterWithCallback.builder()
+                .name("muster_" + name)
+                .help(help)
+                .callback(series -> series.call(value))
+                .register(registry);
+    }
+
+    private static long sum(List<ReplicaReport> replicas, ToLongFunction<ReplicaReport> measure) {
+        return replicas.stream().mapToLong(measure).sum();
+    }
+
+    private static String label(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

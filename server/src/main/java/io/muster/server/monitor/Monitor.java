@@ -1,0 +1,88 @@
+package io.muster.server.monitor;
+
+import io.muster.node.Node;
+import io.muster.node.NodeStatus;
+import io.muster.node.group.Group;
+import io.muster.placement.ClusterMap;
+import io.muster.server.net.EventThread;
+import io.muster.state.HotObject;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Looks at the node from another thread, and keeps its {@link Activity} where other nodes' pages can ask for it. */
+public final class Monitor {
+    private static final long PATIENCE_SECONDS = 2;
+
+    private final Node node;
+    private final EventThread nodeThread;
+    private final Traffic traffic;
+    private final Deque<long[]> periods = new ArrayDeque<>();
+    private long[] totals;
+    private volatile List<HotObject> hottest = List.of();
+
+    /** The node at one moment. */
+    record Look(NodeStatus status, ClusterMap map, boolean serving) {
+        boolean isReady() {
+            return serving && status.replicas().stream().noneMatch(replica -> replica.recovering() || replica.lost());
+        }
+    }
+
+    public Monitor(Node node, EventThread nodeThread, Traffic traffic, EventThread ownThread) {
+        this.node = node;
+        this.nodeThread = nodeThread;
+        this.traffic = traffic;
+        totals = traffic.totals();
+        ownThread.every(TimeUnit.SECONDS.toMillis(Activity.PERIOD_SECONDS), this::endPeriod);
+    }
+
+    Traffic traffic() {
+        return traffic;
+    }
+
+    /** Blocks, and throws if the node's thread does not answer in time. */
+    Look look() {
+        Supplier<Look> look = () -> new Look(node.status(), node.map(), node.isServing());
+        return CompletableFuture.supplyAsync(look, nodeThread)
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    private void endPeriod() {
+        long[] now = traffic.totals();
+        long[] period = new long[now.length];
+        Arrays.setAll(period, i -> now[i] - totals[i]);
+        totals = now;
+        periods.addFirst(period);
+        if (periods.size() > Activity.PERIODS) {
+            periods.removeLast();
+        }
+        byte[] activity = new Activity(List.copyOf(periods), hottest).encode();
+        nodeThread.execute(() -> {
+            node.publishActivity(activity);
+            hottest = takeHottest();
+        });
+    }
+
+    /** Backups' samples are taken too, or one that became primary would report all that it ever applied. */
+    private List<HotObject> takeHottest() {
+        List<HotObject> led = new ArrayList<>();
+        for (Group group : node.replicas()) {
+            List<HotObject> taken = group.hasState() ? group.state().takeHottest() : List.of();
+            if (group.report().primary() == node.id()) {
+                led.addAll(taken);
+            }
+        }
+        return led.stream()
+                .filter(hot -> !hot.type().startsWith("$"))
+                .sorted(Comparator.comparingLong(HotObject::calls).reversed())
+                .limit(Activity.HOTTEST)
+                .toList();
+    }
+}

@@ -1,0 +1,104 @@
+package io.muster.server.monitor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.client.Namespace;
+import io.muster.node.NodeStatus;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Joining;
+import io.muster.placement.Member;
+import io.muster.protocol.Operation;
+import io.muster.server.monitor.Inspector.WaitingBarrier;
+import io.muster.server.text.JsonText;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the whole cluster for the page's data: only while somebody looks, and once a second however many do. */
+final class StatusPage {
+    private static final Duration FRESH_FOR = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofMillis(1500);
+    private static final int MAX_BARRIERS = 100;
+
+    private final Monitor monitor;
+    private final Supplier<Muster.Builder> operators;
+    private final String address;
+    private byte @Nullable [] latest;
+    private long latestAt;
+
+    StatusPage(Monitor monitor, String address, Supplier<Muster.Builder> operators) {
+        this.monitor = monitor;
+        this.address = address;
+        this.operators = operators;
+    }
+
+    synchronized byte[] json() {
+        if (latest == null || System.nanoTime() - latestAt > FRESH_FOR.toNanos()) {
+            latest = JsonText.line(gather()).getBytes(UTF_8);
+            latestAt = System.nanoTime();
+        }
+        return latest;
+    }
+
+    private Overview gather() {
+        Monitor.Look look = monitor.look();
+        ClusterMap map = look.map();
+        int self = look.status().node();
+        Map<Integer, Overview.Report> reports = new ConcurrentHashMap<>();
+        Map<Long, String> namespaces = new ConcurrentHashMap<>();
+        AtomicReference<List<WaitingBarrier>> barriers = new AtomicReference<>();
+        try (Inspector inspector = new Inspector(() -> clientOf(address));
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Member member : map.members()) {
+                if (member.state() != Member.State.REMOVED) {
+                    attempt(threads, () -> ask(member, map.clusterId(), reports));
+                }
+            }
+            attempt(threads, () -> barriers.set(inspector.waitingBarriers(MAX_BARRIERS)));
+            attempt(threads, () -> {
+                for (Namespace namespace : inspector.namespaces()) {
+                    namespaces.put(namespace.generation(), namespace.name());
+                }
+            });
+        }
+        return Overview.of(map, self, reports, namespaces, barriers.get());
+    }
+
+    private void ask(Member member, String clusterId, Map<Integer, Overview.Report> reports) {
+        try (Muster node = clientOf(member.address()).build()) {
+            NodeStatus status = NodeStatus.decode(read(node, "status"));
+            byte[] activity = read(node, "activity");
+            if (status.node() == member.id()
+                    && clusterId.equals(node.clusterId().orElse(null))) {
+                reports.put(member.id(), new Overview.Report(status, Activity.decode(activity)));
+            }
+        }
+    }
+
+    private Muster.Builder clientOf(String address) {
+        return operators.get().addresses(address).pinned().deadline(PATIENCE);
+    }
+
+    private static byte[] read(Muster node, String method) {
+        return (byte[]) Objects.requireNonNull(node.read(Operation.NODE_TYPE, Joining.NAME, method));
+    }
+
+    private static void attempt(ExecutorService threads, Runnable question) {
+        threads.execute(() -> {
+            try {
+                question.run();
+            } catch (MusterException _) {
+                // The page matters most when something is down, and it shows what did not answer.
+            }
+        });
+    }
+}

@@ -1,0 +1,175 @@
+package io.muster.server.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.client.Namespace;
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.redis.RedisError;
+import io.muster.objects.redis.Resp;
+import io.muster.objects.redis.Scalars;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Operation;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.server.text.ValueText;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** {@code MUSTER.CALL [NAMESPACE ns] [CLIENT name SEQ n] [WAITLIMIT millis] type name method [argument...]}. */
+final class AnyCall {
+    static final String KEYWORD = "muster.call";
+
+    private final ByteWriter operation = new ByteWriter();
+    private final String clusterId;
+    private final boolean onlyReads;
+    private @Nullable String namespace;
+    private byte @Nullable [] client;
+    private long sequence;
+    private long waitLimitMillis = CallHeader.NO_WAIT_LIMIT;
+
+    AnyCall(Request request, String clusterId) {
+        this.clusterId = clusterId;
+        byte[][] words = request.words;
+        int at = 1;
+        while (at + 1 < words.length && takeOption(Scalars.keyword(words[at]), words[at + 1])) {
+            at += 2;
+        }
+        request.needWords(at + 3, Integer.MAX_VALUE);
+        if ((client == null) != (sequence == 0)) {
+            throw new RedisError("ERR CLIENT and SEQ go together");
+        }
+        String type = new String(words[at], UTF_8);
+        String method = new String(words[at + 2], UTF_8);
+        onlyReads = BuiltInTypes.all().stream()
+                .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == Effect.READS);
+        operation.blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
+        try {
+            for (int i = at + 3; i < words.length; i++) {
+                String text = Scalars.text(words[i]);
+                Values.write(
+                        operation, text == null ? words[i] : ValueText.parseArgument(type, method, i - at - 3, text));
+            }
+        } catch (IllegalArgumentException e) {
+            throw new RedisError("ERR " + e.getMessage());
+        }
+    }
+
+    /** The error reply for a call that did not succeed. Its code is the status. */
+    static String failure(Status status, ByteReader message) {
+        return status + " " + new String(message.array(), message.position(), message.remaining(), UTF_8)
+                + (status.outcome() == Status.Outcome.UNKNOWN ? " (the outcome is unknown)" : "");
+    }
+
+    void send(Caller caller, Resp reply) {
+        if (namespace == null) {
+            sendIn(CallHeader.DEFAULT_NAMESPACE, caller, reply);
+        } else if (namespace.contains("/")) {
+            sendIn(generationOf(namespace), caller, reply);
+        } else {
+            findNamespaceAndSend(namespace, caller, reply);
+        }
+    }
+
+    private boolean takeOption(String option, byte[] value) {
+        switch (option) {
+            case "namespace" -> namespace = new String(value, UTF_8);
+            case "client" -> client = value;
+            case "seq" -> sequence = atLeast(1, value, "SEQ");
+            case "waitlimit" -> waitLimitMillis = atLeast(0, value, "WAITLIMIT");
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long atLeast(long least, byte[] word, String option) {
+        long number = Scalars.integer(word);
+        if (number < least) {
+            throw new RedisError("ERR " + option + " must be " + least + " or more");
+        }
+        return number;
+    }
+
+    private long generationOf(String token) {
+        Namespace parsed;
+        try {
+            parsed = Namespace.parse(token);
+        } catch (IllegalArgumentException e) {
+            throw new RedisError("ERR " + e.getMessage());
+        }
+        if (!parsed.clusterId().equals(clusterId)) {
+            throw new RedisError(Status.NO_NAMESPACE + " the token is for another cluster");
+        }
+        return parsed.generation();
+    }
+
+    private void findNamespaceAndSend(String name, Caller caller, Resp reply) {
+        caller.call(
+                out -> {
+                    CallHeader.unrecorded(out, 0, CallHeader.DEFAULT_NAMESPACE);
+                    Values.write(Operation.begin(out, "$namespaces", "all", "find"), name);
+                },
+                (status, result) -> {
+                    if (status != Status.OK) {
+                        reply.error(failure(status, result));
+                    } else if (Values.read(result) instanceof Long generation) {
+                        sendIn(generation, caller, reply);
+                    } else {
+                        reply.error(Status.NO_NAMESPACE + " there is no namespace " + name);
+                    }
+                });
+    }
+
+    private void sendIn(long generation, Caller caller, Resp reply) {
+        caller.call(
+                out -> {
+                    if (client == null) {
+                        caller.writeHeader(out, onlyReads, generation, waitLimitMillis);
+                    } else {
+                        CallHeader.named(out, 0, generation, waitLimitMillis, client, sequence, 0);
+                    }
+                    out.raw(operation.array(), 0, operation.size());
+                },
+                (status, result) -> {
+                    if (status == Status.OK) {
+                        write(Values.read(result), reply);
+                    } else {
+                        reply.error(failure(status, result));
+                    }
+                });
+    }
+
+    private static void write(@Nullable Object value, Resp reply) {
+        switch (value) {
+            case null -> reply.nil();
+            case Boolean truth -> reply.flag(truth);
+            case Long number -> reply.integer(number);
+            case Double number -> reply.real(number);
+            case String text -> reply.bulk(text);
+            case byte[] bytes -> reply.bulk(bytes);
+            case long[] longs -> Arrays.stream(longs).forEach(reply.array(longs.length)::integer);
+            case double[] doubles -> Arrays.stream(doubles).forEach(reply.array(doubles.length)::real);
+            case SparseLongs _, SparseDoubles _ -> reply.bulk(ValueText.format(value));
+            case List<?> list -> {
+                reply.array(list.size());
+                list.forEach(item -> write(item, reply));
+            }
+            default -> {
+                Map<?, ?> map = (Map<?, ?>) value;
+                reply.map(map.size());
+                map.forEach((key, item) -> {
+                    write(key, reply);
+                    write(item, reply);
+                });
+            }
+        }
+    }
+}

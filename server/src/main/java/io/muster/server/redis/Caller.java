@@ -1,0 +1,119 @@
+package io.muster.server.redis;
+
+import io.muster.node.relay.Connection;
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Role;
+import io.muster.node.relay.Session;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
+import io.muster.server.client.RelayHost;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one connection's calls, one at a time, under a generated id of its own: so the relay can send them again
+ * through a failover, and they still run once. Owned by the relay's thread.
+ */
+final class Caller implements Connection {
+    /** For about five seconds, a node that is busy or starting is waited for. */
+    private static final int MAX_ATTEMPTS = 250;
+
+    private final RelayHost host;
+    private final Runnable afterAnswer;
+    private final UUID id = UUID.randomUUID();
+    private @Nullable Session session;
+    private @Nullable Call underWay;
+    private long sequence;
+    private int attempts;
+
+    /** {@code answer} gets the status and a reader of what follows it. */
+    private record Call(Consumer<ByteWriter> content, BiConsumer<Status, ByteReader> answer) {}
+
+    Caller(RelayHost host, Runnable afterAnswer) {
+        this.host = host;
+        this.afterAnswer = afterAnswer;
+    }
+
+    void actAs(Role role) {
+        close();
+        session = host.relay().openTrusted(this, role);
+    }
+
+    boolean isBusy() {
+        return underWay != null;
+    }
+
+    /** Writes the header of a call that needs no name: nothing is recorded of one that only reads. */
+    void writeHeader(ByteWriter out, boolean onlyReads, long namespace, long waitLimitMillis) {
+        if (onlyReads) {
+            CallHeader.unrecorded(out, 0, namespace);
+            return;
+        }
+        sequence++;
+        CallHeader.generated(
+                out,
+                0,
+                namespace,
+                waitLimitMillis,
+                id.getMostSignificantBits(),
+                id.getLeastSignificantBits(),
+                sequence,
+                sequence,
+                host.relay().clusterTime());
+    }
+
+    /** {@code content} writes the header and the operation, afresh if the relay turned the last attempt back. */
+    void call(Consumer<ByteWriter> content, BiConsumer<Status, ByteReader> answer) {
+        underWay = new Call(content, answer);
+        attempts = 0;
+        attempt();
+    }
+
+    /** Answers in a task of its own, so that the relay is never re-entered. */
+    @Override
+    public void send(byte[] frames, int length) {
+        ByteReader reply = new ByteReader(Arrays.copyOf(frames, length));
+        reply.skip(Integer.BYTES + 1);
+        reply.varint(); // The request id.
+        reply.varint(); // The cluster time.
+        Status status = Status.of(reply.u8());
+        if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
+            host.thread().after(Relay.TICK_MILLIS, this::attempt);
+        } else {
+            host.thread().execute(() -> finish(status, reply));
+        }
+    }
+
+    @Override
+    public void close() {
+        underWay = null;
+        if (session != null) {
+            session.closed();
+        }
+    }
+
+    private void attempt() {
+        if (underWay != null) {
+            attempts++;
+            ByteWriter frame = new ByteWriter(128).u8(Frames.CALL).varint(0);
+            underWay.content.accept(frame);
+            Objects.requireNonNull(session).receive(frame.array(), 0, frame.size());
+        }
+    }
+
+    private void finish(Status status, ByteReader reply) {
+        Call call = underWay;
+        if (call != null) {
+            underWay = null;
+            call.answer.accept(status, reply);
+            afterAnswer.run();
+        }
+    }
+}

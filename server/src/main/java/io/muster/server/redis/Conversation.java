@@ -1,0 +1,210 @@
+package io.muster.server.redis;
+
+import io.muster.objects.redis.RedisError;
+import io.muster.objects.redis.Resp;
+import io.muster.objects.redis.Script;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one client's commands in order. Calls that are under way together may take effect in any order, so only one
+ * is: it carries all the commands that are next in line for the same slot.
+ */
+final class Conversation {
+    private static final int MAX_RUN_COMMANDS = 256;
+    private static final int MAX_RUN_BYTES = 256 << 10;
+
+    private final String clusterId;
+    private final Caller caller;
+    private final Formalities formalities;
+    private final Deque<Request> queue = new ArrayDeque<>();
+    private @Nullable Transaction transaction;
+    private long queuedBytes;
+    private boolean hasQuit;
+
+    Conversation(RedisPort port, Caller caller, ByteWriter replies, Runnable onAuthenticated) {
+        this.caller = caller;
+        clusterId = port.clusterId();
+        formalities = new Formalities(port.authenticate(), replies, role -> {
+            caller.actAs(role);
+            onAuthenticated.run();
+        });
+    }
+
+    void add(Request request) {
+        queue.add(request);
+        queuedBytes += request.weight;
+    }
+
+    /** Answers or sends off what is next. Returns false if there is nothing that it can do now. */
+    boolean step() {
+        Request next = queue.peek();
+        if (next == null || caller.isBusy() || hasQuit) {
+            return false;
+        }
+        if (next.step != null && transaction == null && isAuthenticated()) {
+            sendRun(next);
+            return true;
+        }
+        try {
+            answer(take());
+        } catch (RedisError error) {
+            reply().error(error.reply());
+        }
+        return true;
+    }
+
+    Resp reply() {
+        return formalities.reply();
+    }
+
+    boolean isAuthenticated() {
+        return formalities.isAuthenticated();
+    }
+
+    boolean isIdle() {
+        return queue.isEmpty() && !caller.isBusy();
+    }
+
+    boolean hasQuit() {
+        return hasQuit;
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    long heldBytes() {
+        return queuedBytes + (transaction == null ? 0 : transaction.weight());
+    }
+
+    void close() {
+        hasQuit = true;
+        caller.close();
+    }
+
+    private void answer(Request request) {
+        switch (request.keyword) {
+            case "quit" -> {
+                reply().ok();
+                hasQuit = true;
+            }
+            // An HTTP request, which a web page can make a browser send here with commands in its body.
+            case "post", "host:" -> hasQuit = true;
+            case "multi" -> begin(request);
+            case "exec" -> send(end(request));
+            case "discard" -> {
+                end(request);
+                reply().ok();
+            }
+            default -> answerOther(request);
+        }
+    }
+
+    private void answerOther(Request request) {
+        if (transaction != null) {
+            transaction.add(request);
+            reply().status("QUEUED");
+        } else if (request.keyword.equals(AnyCall.KEYWORD)) {
+            formalities.requireAuthentication();
+            new AnyCall(request, clusterId).send(caller, reply());
+        } else {
+            formalities.answer(request);
+        }
+    }
+
+    private void begin(Request request) {
+        request.needWords(1, 1);
+        formalities.requireAuthentication();
+        if (transaction != null) {
+            throw new RedisError("ERR MULTI calls can not be nested");
+        }
+        transaction = new Transaction();
+        reply().ok();
+    }
+
+    private Transaction end(Request request) {
+        request.needWords(1, 1);
+        Transaction ended = transaction;
+        if (ended == null) {
+            throw new RedisError(
+                    request.keyword.equals("exec") ? "ERR EXEC without MULTI" : "ERR DISCARD without MULTI");
+        }
+        transaction = null;
+        return ended;
+    }
+
+    private void send(Transaction ended) {
+        List<Script.Step> steps = ended.steps();
+        if (steps.isEmpty()) {
+            reply().array(0);
+            return;
+        }
+        send(new Script(reply().version(), true, steps), (status, result) -> {
+            if (status == Status.OK) {
+                reply().array(steps.size());
+                copyReplies(result);
+            } else {
+                reply().error(AnyCall.failure(status, result));
+            }
+        });
+    }
+
+    private void sendRun(Request first) {
+        List<Script.Step> steps = new ArrayList<>();
+        int weight = 0;
+        for (Request request : queue) {
+            weight += request.weight;
+            boolean fits = steps.isEmpty() || (steps.size() < MAX_RUN_COMMANDS && weight <= MAX_RUN_BYTES);
+            if (request.step == null || request.slot != first.slot || !fits) {
+                break;
+            }
+            steps.add(request.step);
+        }
+        send(new Script(reply().version(), false, steps), (status, result) -> {
+            if (status == Status.OK) {
+                for (long ran = copyReplies(result); ran > 0; ran--) {
+                    take();
+                }
+                return;
+            }
+            for (int left = steps.size(); left > 0; left--) {
+                take();
+                reply().error(AnyCall.failure(status, result));
+            }
+        });
+    }
+
+    private void send(Script script, BiConsumer<Status, ByteReader> answer) {
+        caller.call(
+                out -> {
+                    caller.writeHeader(out, script.onlyReads(), CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT);
+                    byte[] firstKey = script.steps().getFirst().words()[1];
+                    script.write(out.text(Script.TYPE).blob(firstKey).text(Script.METHOD));
+                },
+                answer);
+    }
+
+    /** Returns how many commands ran. */
+    private long copyReplies(ByteReader result) {
+        List<?> parts = (List<?>) Objects.requireNonNull(Values.read(result));
+        reply().out().raw((byte[]) parts.getLast());
+        return (Long) parts.getFirst();
+    }
+
+    private Request take() {
+        Request request = queue.remove();
+        queuedBytes -= request.weight;
+        return request;
+    }
+}

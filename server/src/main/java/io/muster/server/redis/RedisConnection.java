@@ -1,0 +1,213 @@
+package io.muster.server.redis;
+
+import io.muster.objects.redis.RedisError;
+import io.muster.protocol.ByteWriter;
+import io.muster.server.client.RelayHost;
+import io.muster.server.net.EventThread;
+import io.muster.server.net.Fatal;
+import io.muster.server.net.Outbox;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a socket to its {@link Conversation}, and bounds the memory between them. Owned by a relay's thread. */
+final class RedisConnection extends ChannelInboundHandlerAdapter {
+    private static final int READ_AHEAD_BYTES = 256 << 10;
+
+    /** Generous, because clients such as redis-py write a whole pipeline before they read any of its replies. */
+    private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+    /** Replies wait for the rest of a pipeline, to share a write, but only so many and so long. */
+    private static final int FLUSH_BYTES = 16 << 10;
+
+    private static final long FLUSH_MILLIS = 5;
+    private static final int UNCOUNTED_BYTES = 16 << 10;
+    private static final long PATIENCE_MILLIS = 30_000;
+
+    private final RedisPort port;
+    private final Channel channel;
+    private final CommandDecoder decoder;
+    private final EventThread thread;
+    private final ByteWriter replies = new ByteWriter();
+    private final Outbox outbox = new Outbox();
+    private final Conversation conversation;
+    private @Nullable RedisError lastWords;
+    private boolean inputEnded;
+    private boolean ending;
+    private boolean flushDue;
+    private @Nullable Future<?> nextCheck;
+    private long reservedBytes;
+    private long transferredBytes;
+
+    RedisConnection(RedisPort port, Channel channel, CommandDecoder decoder, RelayHost relay) {
+        this.port = port;
+        this.channel = channel;
+        this.decoder = decoder;
+        thread = relay.thread();
+        conversation = new Conversation(port, new Caller(relay, this::advance), replies, decoder::trust);
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        watch();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof Request request) {
+            transferredBytes += request.weight;
+            conversation.add(request);
+            if (!conversation.isAuthenticated()) {
+                advance(); // So that a long command right behind AUTH is not taken for a stranger's.
+            }
+        } else {
+            lastWords = (RedisError) message;
+            inputEnded = true;
+        }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        advance();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            advance();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        if (channel.isWritable()) {
+            thread.execute(this::advance);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        ending = true;
+        conversation.close();
+        port.memory().giveBack(reservedBytes);
+        reservedBytes = 0;
+        if (nextCheck != null) {
+            nextCheck.cancel(false);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            Fatal.halt(cause);
+        }
+        if (!(cause instanceof IOException)) {
+            context.fireExceptionCaught(cause);
+        }
+        channel.close();
+    }
+
+    private void advance() {
+        if (ending) {
+            return;
+        }
+        while (unsentBytes() < MAX_UNSENT_BYTES && conversation.step()) {
+            if (replies.size() >= FLUSH_BYTES) {
+                flush();
+            }
+        }
+        if (conversation.hasQuit() || (inputEnded && conversation.isIdle())) {
+            end();
+        } else if (!reserve()) {
+            lastWords = new RedisError("OOM this node's Redis connections hold too much; the outcome is unknown");
+            end();
+        } else {
+            flushSoon();
+            channel.config().setAutoRead(conversation.queuedBytes() < READ_AHEAD_BYTES);
+        }
+        watch();
+    }
+
+    private void flushSoon() {
+        if (conversation.isIdle() || replies.size() >= FLUSH_BYTES) {
+            flush();
+        } else if (!flushDue && !replies.isEmpty()) {
+            flushDue = true;
+            thread.after(FLUSH_MILLIS, () -> {
+                flushDue = false;
+                flush();
+            });
+        }
+    }
+
+    private void flush() {
+        if (!replies.isEmpty()) {
+            transferredBytes += replies.size();
+            outbox.add(replies.array(), replies.size());
+            replies.clear();
+            outbox.flushTo(channel);
+        }
+    }
+
+    private void end() {
+        ending = true;
+        conversation.close();
+        if (lastWords != null) {
+            conversation.reply().error(lastWords.reply());
+        }
+        flush();
+        channel.config().setAutoRead(false);
+        channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private long unsentBytes() {
+        return channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    }
+
+    private boolean reserve() {
+        long held = decoder.heldBytes() + conversation.heldBytes() + unsentBytes();
+        long wanted = Math.max(0, held - UNCOUNTED_BYTES);
+        if (wanted > reservedBytes && !port.memory().tryTake(wanted - reservedBytes)) {
+            return false;
+        }
+        if (wanted < reservedBytes) {
+            port.memory().giveBack(reservedBytes - wanted);
+        }
+        reservedBytes = wanted;
+        return true;
+    }
+
+    /** Whether only the client can move things on, or it has gone or never said who it is. */
+    private boolean needsProgress() {
+        return inputEnded
+                || ending
+                || !conversation.isAuthenticated()
+                || unsentBytes() > 0
+                || (reservedBytes > 0 && conversation.isIdle());
+    }
+
+    private long progress() {
+        return transferredBytes + decoder.heldBytes() - unsentBytes();
+    }
+
+    private void watch() {
+        if (nextCheck != null || !channel.isActive() || !needsProgress()) {
+            return;
+        }
+        long before = progress();
+        nextCheck = thread.after(PATIENCE_MILLIS, () -> {
+            nextCheck = null;
+            if (channel.isActive() && needsProgress() && progress() == before) {
+                channel.close();
+            }
+            watch();
+        });
+    }
+}

@@ -1,0 +1,29 @@
+package io.muster.server.redis;
+
+import io.muster.node.relay.Role;
+import io.muster.server.client.ClientMemory.Allowance;
+import io.muster.server.client.RelayHost;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node's Redis connections share.
+ *
+ * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
+ */
+public record RedisPort(String clusterId, Function<String, @Nullable Role> authenticate, Allowance memory) {
+    private static final long LEAST_BYTES = 96 << 20;
+
+    public RedisPort(String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes) {
+        this(clusterId, authenticate, new Allowance(Math.max(LEAST_BYTES, memoryBytes / 8)));
+    }
+
+    /** Call it on the relay's thread. */
+    public void adopt(Channel channel, RelayHost relay) {
+        CommandDecoder decoder = new CommandDecoder();
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        channel.pipeline().addLast(decoder, new RedisConnection(this, channel, decoder, relay));
+    }
+}

@@ -1,0 +1,50 @@
+package io.muster.server.redis;
+
+import io.muster.objects.redis.RedisError;
+import io.muster.objects.redis.Script;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** The commands between MULTI and EXEC. They must fit one call, or else none of them runs. */
+final class Transaction {
+    private static final int MAX_COMMANDS = 10_000;
+
+    private final List<Script.Step> steps = new ArrayList<>();
+    private int slot = Request.NO_SLOT;
+    private long weight;
+    private boolean spoiled;
+
+    void add(Request request) {
+        if (request.step == null) {
+            throw spoil(Objects.requireNonNullElseGet(
+                    request.problem,
+                    () -> new RedisError("ERR '" + request.keyword + "' is not supported in a transaction")));
+        }
+        if (slot != Request.NO_SLOT && request.slot != slot) {
+            throw spoil(RedisError.crossSlot());
+        }
+        if (steps.size() == MAX_COMMANDS || weight + request.weight > CommandDecoder.MAX_COMMAND_BYTES) {
+            throw spoil(new RedisError("ERR a transaction takes " + MAX_COMMANDS + " commands and 16 MiB at most"));
+        }
+        slot = request.slot;
+        weight += request.weight;
+        steps.add(request.step);
+    }
+
+    long weight() {
+        return weight;
+    }
+
+    List<Script.Step> steps() {
+        if (spoiled) {
+            throw new RedisError("EXECABORT Transaction discarded because of previous errors.");
+        }
+        return steps;
+    }
+
+    private RedisError spoil(RedisError error) {
+        spoiled = true;
+        return error;
+    }
+}

@@ -1,0 +1,108 @@
+package io.muster.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.Refusal;
+import io.muster.objects.redis.Keyspace;
+import io.muster.objects.redis.Script;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import org.jspecify.annotations.Nullable;
+
+/** One call that holds a {@link Script}. Its commands reach objects through the dispatcher, as any call does. */
+final class RedisCall implements Keyspace {
+    private static final byte[] TYPE = Script.TYPE.getBytes(UTF_8);
+
+    private final Dispatcher dispatcher;
+    private final ObjectHost host;
+    private final @Nullable Namespace space;
+    private final int slot;
+    private final boolean full;
+    private final Replies replies;
+    private final ByteWriter bytes = new ByteWriter();
+    private final CallView inner = new CallView();
+
+    RedisCall(
+            Dispatcher dispatcher,
+            ObjectHost host,
+            @Nullable Namespace space,
+            long key,
+            boolean full,
+            Replies replies) {
+        this.dispatcher = dispatcher;
+        this.host = host;
+        this.space = space;
+        this.full = full;
+        this.replies = replies;
+        slot = Slots.ofKey(key);
+    }
+
+    static boolean handles(CallView call) {
+        return Names.equal(TYPE, call.bytes(), call.type().offset(), call.type().length());
+    }
+
+    /** Leaves the result in the host. */
+    void run(CallView call) {
+        Script script;
+        try {
+            script = Script.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        } catch (MalformedException e) {
+            host.complete(Status.BAD_ARGUMENT.result("not a run of Redis commands: " + e.getMessage()));
+            return;
+        }
+        host.complete(
+                call.isRead() && !script.onlyReads()
+                        ? Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call))
+                        : script.run(this));
+    }
+
+    @Override
+    public @Nullable String typeOf(byte[] name) {
+        StoredObject object = space == null ? null : space.objects.find(keyOf(name), name, 0, name.length);
+        return object == null ? null : object.live.type().name();
+    }
+
+    @Override
+    public @Nullable Object call(String type, byte[] name, String method, @Nullable Object... arguments) {
+        bytes.clear();
+        CallHeader.unrecorded(bytes, 0, CallHeader.DEFAULT_NAMESPACE);
+        bytes.text(type).blob(name).text(method);
+        for (Object argument : arguments) {
+            Values.write(bytes, argument);
+        }
+        inner.wrap(bytes.array(), 0, bytes.size());
+        if (space == null) {
+            dispatcher.read(null, inner, keyOf(name));
+        } else if (!dispatcher.apply(space, inner, keyOf(name), full, replies)) {
+            throw new Refusal(Status.FULL, "there is no room");
+        }
+        if (host.ending() == ObjectHost.Ending.LONG) {
+            return host.value();
+        }
+        ByteReader result = new ByteReader(host.result());
+        Status status = Status.of(result.u8());
+        if (status != Status.OK) {
+            throw new Refusal(status, new String(result.raw(result.remaining()), UTF_8));
+        }
+        return Values.read(result);
+    }
+
+    @Override
+    public boolean holds(byte[] name) {
+        return Slots.ofKey(keyOf(name)) == slot;
+    }
+
+    @Override
+    public boolean isFull() {
+        return full;
+    }
+
+    private static long keyOf(byte[] name) {
+        return Slots.keyOfName(name, 0, name.length);
+    }
+}
