@@ -64,8 +64,8 @@ class Cluster:
         self.port = free_ports(3)
         self.nodes = [f"127.0.0.1:{self.port + index}" for index in range(3)]
 
-    def start(self):
-        command("local", "start", "--dir", self.folder, "--nodes", 3, "--port", self.port)
+    def start(self, *flags):
+        command("local", "start", "--dir", self.folder, "--nodes", 3, "--port", self.port, *flags)
 
     def primary_of(self, name):
         return json.loads(command("where", name, "--json", "--cluster", ",".join(self.nodes)))["primary"]
@@ -74,10 +74,10 @@ class Cluster:
         os.kill(int((self.folder / f"node-{self.nodes.index(node)}" / "pid").read_text().split()[0]), number)
 
 
-def running_cluster(folder):
+def running_cluster(folder, *flags):
     cluster = Cluster(folder / "cluster")
     try:
-        cluster.start()
+        cluster.start(*flags)
         yield cluster
     finally:
         command("local", "stop", "--dir", cluster.folder)

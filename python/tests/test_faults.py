@@ -135,13 +135,13 @@ def test_the_token_is_sent_and_its_refusal_is_final(proxy, run, monkeypatch):
                 call()
 
 
-def test_tls_verifies_the_node_and_carries_large_calls(cluster, run, tmp_path):
+def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, tmp_path):
     key, certificate = tmp_path / "key.pem", tmp_path / "certificate.pem"
     request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext subjectAltName=DNS:localhost"
     subprocess.run([*request.split(), "-keyout", key, "-out", certificate], check=True, capture_output=True)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(certificate, key)
-    settings = {"nodes": "only-given", "namespace": run, "tls": certificate}
+    settings = {"nodes": "only-given", "namespace": run, "tls": ssl.create_default_context(cafile=certificate)}
     large = bytes(range(256)) * 40_000
 
     async def read(address):

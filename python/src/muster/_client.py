@@ -31,6 +31,7 @@ class BaseClient(Handle[Form]):
         name: str | None = None,
         namespace: Namespace | str | None = None,
         deadline: float = 30.0,
+        credentials: str | os.PathLike[str] | None = None,
         token: str | None = None,
         tls: ssl.SSLContext | str | os.PathLike[str] | None = None,
         nodes: Nodes = "any",
@@ -43,12 +44,13 @@ class BaseClient(Handle[Form]):
             name: Makes a named client: a rerun under this name that makes the same calls gets the original results.
             namespace: Give workers its token: a bare name means whichever generation has it now.
             deadline: How many seconds a call that is not a wait may go unanswered.
+            credentials: The `worker` folder from `muster secure` for `tls` and `token`. Default: MUSTER_CREDENTIALS.
             token: The auth token. Default: MUSTER_TOKEN.
-            tls: A PEM file of the certificates to trust, or a context. Default: the file MUSTER_TLS_CA, or no TLS.
+            tls: A PEM file of the cluster's authority, or a context. Default: the file MUSTER_TLS_CA, or no TLS.
             nodes: Whether the client spreads to "any" node, goes to others only when those given fail, or never does.
             vectors: What vectors come back as. "auto" is NumPy arrays if NumPy has been imported, or else array.array.
         """
-        token = os.environ.get("MUSTER_TOKEN", "") if token is None else token
+        tls, token = _credentials(credentials, tls, token)
         if len(token.encode()) > frames.MAX_TOKEN_BYTES:
             raise ValueError(f"an auth token can have {frames.MAX_TOKEN_BYTES} bytes at most")
         if nodes not in ("any", "prefer-given", "only-given"):
@@ -56,7 +58,7 @@ class BaseClient(Handle[Form]):
         settings = Settings(
             _addresses(cluster), nodes, token, name, checked_deadline(deadline), _numpy(vectors), *_scope(namespace)
         )
-        context = _tls_context((os.environ.get("MUSTER_TLS_CA") or None) if tls is None else tls)
+        context = _tls_context(tls)
         super().__init__(Session(self._driver_class()(Engine(settings), context)), Options())
 
     def counter(self, name: str) -> Counter[Form]:
@@ -220,11 +222,22 @@ def _numpy(vectors: str) -> Callable[[], Any]:
 def _tls_context(tls: ssl.SSLContext | str | os.PathLike[str] | None) -> ssl.SSLContext | None:
     if not isinstance(tls, (str, os.PathLike)):
         return tls
-    import ssl
+    from ._net.tls import trusting
 
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    return trusting(tls)
+
+
+def _credentials(
+    folder: str | os.PathLike[str] | None, tls: ssl.SSLContext | str | os.PathLike[str] | None, token: str | None
+) -> tuple[ssl.SSLContext | str | os.PathLike[str] | None, str]:
+    """Arguments come before the environment, and in each a file and a token come before a folder."""
+    if folder is None and tls is None:
+        tls = os.environ.get("MUSTER_TLS_CA") or None
+        folder = None if tls else os.environ.get("MUSTER_CREDENTIALS") or None
+    if folder is None:
+        return tls, os.environ.get("MUSTER_TOKEN", "") if token is None else token
     try:
-        context.load_verify_locations(tls)
+        with open(os.path.join(folder, "token"), encoding="utf-8") as file:
+            return tls or os.path.join(folder, "ca.pem"), file.read().strip() if token is None else token
     except OSError as error:
-        raise ValueError(f"cannot read certificates from {os.fspath(tls)!r}: {error}") from None
-    return context
+        raise ValueError(f"cannot read a worker's or an operator's credentials: {error}") from None

@@ -104,9 +104,11 @@ class Link:
         elif tls is None:
             self._opened()
         else:
-            host, _ = host_and_port(self.channel.address)
+            from .tls import name_to_verify
+
+            name = name_to_verify(tls, host_and_port(self.channel.address)[0])
             self._driver.unwatch(self)
-            self.socket = tls.wrap_socket(self.socket, server_hostname=host, do_handshake_on_connect=False)
+            self.socket = tls.wrap_socket(self.socket, server_hostname=name, do_handshake_on_connect=False)
             self._driver.watch(self)
             self._opening = self._shake_hands
             self._shake_hands()
@@ -114,13 +116,16 @@ class Link:
     def _shake_hands(self) -> None:
         import ssl
 
+        from .tls import refusal_in
+
         assert isinstance(self.socket, ssl.SSLSocket)
         try:
             self.socket.do_handshake()
         except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
             self._want_to_write(isinstance(wanted, ssl.SSLWantWriteError))
-        except ssl.SSLCertVerificationError as error:
-            message = f"its certificate is not trusted: {error.verify_message}"
+        except ssl.SSLError as error:
+            if (message := refusal_in(error)) is None:
+                raise
             self._home.refused(self.channel, Status.DENIED, message, monotonic())
         else:
             self._would_block = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)

@@ -1,8 +1,12 @@
 package io.muster.cli;
 
+import io.muster.client.Credentials;
 import io.muster.client.Muster;
 import io.muster.server.net.Address;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a command reaches a running cluster. Every client that a command makes starts from here. */
@@ -15,11 +19,35 @@ public final class ClusterOptions {
             description = "Any live nodes. Default: MUSTER_CLUSTER, or else 127.0.0.1:7400.")
     private List<Address> nodes = List.of();
 
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description = "For a secured cluster: the `worker` or `operator` folder from `muster secure`. "
+                    + "Default: MUSTER_TLS_CA with MUSTER_TOKEN, or else MUSTER_CREDENTIALS.")
+    private @Nullable Path folder;
+
+    private @Nullable Credentials credentials;
+
     public List<String> addresses() {
         return nodes.stream().map(Address::toString).toList();
     }
 
     public Muster.Builder client() {
-        return Muster.builder().addresses(addresses());
+        Muster.Builder client = Muster.builder().addresses(addresses());
+        return credentials().map(client::credentials).orElse(client);
+    }
+
+    /** Read once, since a command may make thousands of clients. */
+    private synchronized Optional<Credentials> credentials() {
+        try {
+            if (credentials == null) {
+                credentials = folder != null
+                        ? Credentials.read(folder)
+                        : Credentials.fromEnvironment().orElse(null);
+            }
+            return Optional.ofNullable(credentials);
+        } catch (IllegalArgumentException e) {
+            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        }
     }
 }

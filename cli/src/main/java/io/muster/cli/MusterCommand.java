@@ -9,6 +9,7 @@ import io.muster.server.StartFailure;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
             WhereCommand.class,
             ObjectsCommand.class,
             BarriersCommand.class,
+            SecureCommand.class,
             InitCommand.class,
             NodeCommand.class,
             SafeToStopCommand.class,
@@ -83,6 +85,7 @@ public final class MusterCommand {
             case CommandFailure own -> own;
             case MusterException call -> CommandFailure.of(call);
             case StartFailure start -> CommandFailure.refused(String.valueOf(start.getMessage()));
+            case GeneralSecurityException bad -> CommandFailure.refused(String.valueOf(bad.getMessage()));
             case IOException io -> CommandFailure.refused(io.toString());
             case UncheckedIOException io -> CommandFailure.refused(String.valueOf(io.getCause()));
             default -> throw failure;

@@ -1,11 +1,14 @@
 package io.muster.cli;
 
+import io.muster.replication.Timing;
 import io.muster.server.Server;
 import io.muster.server.ServerSettings;
 import io.muster.server.ServerSettings.Threads;
 import io.muster.server.Whereabouts;
 import io.muster.server.net.Address;
 import io.muster.server.net.Fatal;
+import io.muster.server.security.Security;
+import io.muster.server.security.TlsSecurity;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +80,12 @@ final class NodeCommand implements Runnable {
     private Duration repairAfter = Duration.ofSeconds(30);
 
     @Option(
+            names = "--election-timeout",
+            paramLabel = "TIME",
+            description = "How long a primary may be silent before it is replaced. Default: 500ms.")
+    private Duration electionTimeout = Duration.ofMillis(Timing.DEFAULT.electionMillis());
+
+    @Option(
             names = "--relay-threads",
             paramLabel = "N",
             description = "Threads for clients' connections. Default: cores - 1.")
@@ -88,6 +97,12 @@ final class NodeCommand implements Runnable {
             arity = "1",
             description = "Whether the thread that replicates also takes clients. Default: with one or two cores.")
     private @Nullable Boolean relayOnNodeThread;
+
+    @Option(
+            names = "--node-credentials",
+            paramLabel = "DIR",
+            description = "The `node` folder from `muster secure`. Every port then demands TLS and a token.")
+    private @Nullable Path credentials;
 
     @Option(
             names = "--insecure",
@@ -124,9 +139,13 @@ final class NodeCommand implements Runnable {
                 advertise != null || host == null || !host.isAnyLocalAddress(),
                 "listening on " + listen + " needs --advertise");
         require(
-                insecure || host == null || host.isLoopbackAddress(),
-                "listening on " + listen + " would let anyone who reaches it in: give --insecure to allow that");
+                credentials != null || insecure || host == null || host.isLoopbackAddress(),
+                "listening on " + listen + " needs --node-credentials from `muster secure`, or else --insecure");
+        require(credentials == null || !insecure, "give either --node-credentials or --insecure");
         require(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
+        require(
+                electionTimeout.toMillis() >= 100 && electionTimeout.compareTo(repairAfter) <= 0,
+                "--election-timeout must be 100ms or more, and no more than --repair-after");
         require(
                 Stream.of(zone, machine).allMatch(label -> label == null || label.length() <= MAX_LABEL_LENGTH),
                 "--zone and --machine may have " + MAX_LABEL_LENGTH + " characters");
@@ -135,7 +154,9 @@ final class NodeCommand implements Runnable {
                 "a port must be from 1 to " + Address.MAX_PORT);
         Whereabouts whereabouts =
                 new Whereabouts(Objects.requireNonNullElse(advertise, listen), respPort, httpPort, zone, machine);
-        return new ServerSettings(data, listen, whereabouts, join, clusterId, repairAfter, threads());
+        Security security = credentials == null ? Security.NONE : TlsSecurity.read(credentials);
+        return new ServerSettings(
+                data, listen, whereabouts, join, clusterId, repairAfter, electionTimeout, security, threads());
     }
 
     private Threads threads() {

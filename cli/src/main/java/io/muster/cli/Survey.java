@@ -8,6 +8,7 @@ import io.muster.placement.Joining;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
 import io.muster.server.net.Address;
 import io.muster.state.Slots;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks every node of a cluster how it is, all at once. It needs neither the directory nor any majority. */
 public final class Survey {
@@ -32,6 +34,7 @@ public final class Survey {
     private final List<String> seeds;
     private final Supplier<Muster.Builder> clients;
     private final Duration timeout;
+    private volatile @Nullable MusterException denial;
 
     /** A node that takes longer than {@code timeout} counts as down. */
     public Survey(List<String> seeds, Supplier<Muster.Builder> clients, Duration timeout) {
@@ -67,7 +70,10 @@ public final class Survey {
         return clients.get().addresses(address).pinned().deadline(timeout).build();
     }
 
+    /** Throws if the only answers were refusals of our credentials, as no wait would mend that. */
     private Optional<ClusterMap> firstMap() {
+        clients.get(); // Unreadable credentials are reported here, and not lost on another thread.
+        denial = null;
         CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
         CompletableFuture<?>[] all = seeds.stream()
                 .map(seed -> CompletableFuture.runAsync(
@@ -75,6 +81,10 @@ public final class Survey {
                         Thread::startVirtualThread))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(first, CompletableFuture.allOf(all)).join();
+        MusterException refusal = denial;
+        if (!first.isDone() && refusal != null) {
+            throw refusal;
+        }
         return first.getNow(Optional.empty());
     }
 
@@ -114,7 +124,12 @@ public final class Survey {
             probe.connect(Address.parse(address).resolve(), Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
             return Optional.ofNullable((byte[]) node.read(type, Joining.NAME, method))
                     .map(bytes -> new Answer(node.clusterId().orElseThrow(), bytes));
-        } catch (IOException | MusterException _) {
+        } catch (MusterException e) {
+            if (e.status() == Status.DENIED) {
+                denial = e;
+            }
+            return Optional.empty();
+        } catch (IOException _) {
             return Optional.empty();
         }
     }

@@ -8,7 +8,6 @@ import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.Settings;
 import io.muster.client.net.SocketEnvironment;
 import io.muster.client.net.Tls;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,7 +185,7 @@ public final class Muster implements AutoCloseable {
         private @Nullable Namespace namespace;
         private Duration deadline = Duration.ofSeconds(30);
         private long maxQueuedBytes = 64 << 20;
-        private @Nullable SSLContext tls;
+        private @Nullable Tls tls;
 
         private Builder() {}
 
@@ -252,14 +251,15 @@ public final class Muster implements AutoCloseable {
             return this;
         }
 
-        /** Uses TLS, trusting the certificates in a PEM file. Host names are verified. */
-        public Builder tlsTrust(Path certificates) {
-            return tls(Tls.trusting(certificates));
+        /** Uses TLS and a token, as a secured cluster demands. */
+        public Builder credentials(Credentials credentials) {
+            tls = credentials.tls;
+            return authToken(credentials.token);
         }
 
-        /** Uses TLS. Host names are verified. */
+        /** Uses TLS of your own making, as through a proxy. The certificate must name the host that was dialed. */
         public Builder tls(SSLContext context) {
-            tls = context;
+            tls = new Tls(context, null);
             return this;
         }
 

@@ -3,6 +3,7 @@ package io.muster.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.client.net.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,7 @@ class TlsTest {
     private static SocketNode node;
 
     @BeforeAll
-    static void startNodeCalledLocalhost() throws Exception {
+    static void startNode() throws Exception {
         Path keys = folder.resolve("keys.p12");
         String keytool =
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
@@ -41,7 +42,7 @@ class TlsTest {
                         "-dname",
                         "CN=node",
                         "-ext",
-                        "san=dns:localhost",
+                        "san=dns:" + Tls.NODE_NAME,
                         "-keystore",
                         keys.toString(),
                         "-storepass",
@@ -70,8 +71,8 @@ class TlsTest {
     @Test
     void callsOfAllSizesGetThroughAndSurviveAReconnect() throws IOException {
         try (Muster muster = Muster.builder()
-                .addresses("localhost:" + node.port())
-                .tlsTrust(certificate)
+                .addresses(node.address())
+                .credentials(Credentials.of(certificate, ""))
                 .connect()) {
             SocketTest.assertEchoes(muster, 10);
             SocketTest.assertEchoes(muster, 16 << 20);
@@ -81,8 +82,10 @@ class TlsTest {
     }
 
     @Test
-    void anotherHostsCertificateIsRefused() {
-        assertThatThrownBy(Muster.builder().addresses(node.address()).tlsTrust(certificate)::connect)
+    void aContextOfOnesOwnVerifiesTheHost() {
+        assertThatThrownBy(Muster.builder()
+                        .addresses(node.address())
+                        .tls(Tls.trusting(certificate).context())::connect)
                 .isInstanceOf(DidNotHappenException.class)
                 .hasMessageContainingAll("certificate was not accepted", "subject alternative names");
     }
@@ -98,7 +101,7 @@ class TlsTest {
     @Test
     void aTrustFileWithoutCertificatesIsRefused() throws IOException {
         Path empty = Files.createFile(folder.resolve("empty.pem"));
-        assertThatThrownBy(() -> Muster.builder().tlsTrust(empty))
+        assertThatThrownBy(() -> Credentials.of(empty, ""))
                 .hasMessageContaining("cannot read certificates from " + empty);
     }
 }

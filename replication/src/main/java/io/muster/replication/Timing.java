@@ -7,4 +7,9 @@ package io.muster.replication;
  */
 public record Timing(long heartbeatMillis, long electionMillis) {
     public static final Timing DEFAULT = new Timing(100, 500);
+
+    /** Heartbeats never come slower than by default, so that nodes whose timeouts differ get along. */
+    public static Timing electingAfter(long millis) {
+        return new Timing(Math.min(DEFAULT.heartbeatMillis, millis / 5), millis);
+    }
 }

@@ -12,7 +12,8 @@ import java.util.concurrent.Future;
 
 /** Reads a new connection's first frame, and gives the connection to a relay or to the node thread. */
 final class Greeter extends FrameReader {
-    private static final long TIMEOUT_MILLIS = 10_000;
+    static final long TIMEOUT_MILLIS = 10_000;
+
     private static final String NOT_OURS = "this port speaks Muster's protocol, and these bytes do not";
 
     private final RelayHost relay;
@@ -48,6 +49,10 @@ final class Greeter extends FrameReader {
     }
 
     private void greetPeer(byte[] frame, int length) {
+        if (!peers.admits(channel())) {
+            refuse(Status.DENIED, "only a holder of the nodes' certificate may greet as a node");
+            return;
+        }
         PeerHello hello;
         try {
             hello = PeerHello.decode(frame, length);

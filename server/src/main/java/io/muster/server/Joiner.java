@@ -86,8 +86,9 @@ final class Joiner {
         return ClusterMap.decode((byte[]) Objects.requireNonNull(node.read(Operation.NODE_TYPE, "self", "map")));
     }
 
-    private static Muster clientOf(List<Address> addresses) {
-        return Muster.builder()
+    private Muster clientOf(List<Address> addresses) {
+        return settings.security()
+                .client()
                 .addresses(addresses.stream().map(Address::toString).toList())
                 .pinned()
                 .deadline(DEADLINE)

@@ -7,6 +7,8 @@ import io.muster.server.net.EventThread;
 import io.muster.server.net.FrameReader;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.security.Port;
+import io.muster.server.security.Security;
 import io.netty.channel.Channel;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
@@ -21,6 +23,7 @@ final class Listener {
     private final Address address;
     private final Transport transport;
     private final Descriptors descriptors;
+    private final Security security;
     private final EventThread thread;
     private volatile @Nullable Destinations destinations;
     private boolean bound;
@@ -29,8 +32,9 @@ final class Listener {
     private record Destinations(List<RelayHost> relays, PeerNetwork peers) {}
 
     /** Fails if the address is taken, so that this is known before the node joins a cluster or replays its log. */
-    Listener(Address address, Transport transport, Descriptors descriptors) {
+    Listener(Address address, Transport transport, Descriptors descriptors, Security security) {
         this.address = address;
+        this.security = security;
         this.transport = transport;
         this.descriptors = descriptors;
         try {
@@ -65,9 +69,8 @@ final class Listener {
         if (!descriptors.accepted().tryAcquire()) {
             channel.unsafe().closeForcibly();
         } else if (ready == null) {
-            FrameReader deaf = new Deaf(channel);
-            register(channel, thread, deaf);
-            deaf.refuse(Status.NOT_SENT, address + " is waiting to join its cluster");
+            register(channel, thread, new Deaf(channel, address + " is waiting to join its cluster"));
+            thread.after(Greeter.TIMEOUT_MILLIS, channel::close);
         } else {
             RelayHost relay = ready.relays().get(next);
             next = (next + 1) % ready.relays().size();
@@ -79,6 +82,7 @@ final class Listener {
 
     private void register(Channel channel, EventThread owner, FrameReader reader) {
         channel.config().setAllocator(Transport.BUFFERS).setRecvByteBufAllocator(reads);
+        security.guard(channel, Port.MAIN);
         channel.pipeline().addLast(reader);
         owner.loop().register(channel);
         channel.closeFuture().addListener(_ -> descriptors.accepted().release());
@@ -86,15 +90,22 @@ final class Listener {
 
     /** For a connection that is refused whatever it says. */
     private static final class Deaf extends FrameReader {
-        Deaf(Channel channel) {
+        private final String reason;
+
+        Deaf(Channel channel, String reason) {
             super(channel, 0);
+            this.reason = reason;
         }
 
         @Override
-        protected void onFrame(byte[] frame, int length) {}
+        protected void onFrame(byte[] frame, int length) {
+            refuse(Status.NOT_SENT, reason);
+        }
 
         @Override
-        protected void onOversizeFrame(long length) {}
+        protected void onOversizeFrame(long length) {
+            refuse(Status.NOT_SENT, reason);
+        }
 
         @Override
         protected void onClosed() {}

@@ -1,16 +1,15 @@
 package io.muster.server;
 
-import io.muster.client.Muster;
 import io.muster.node.Node;
 import io.muster.node.NodeSettings;
 import io.muster.node.Seat;
 import io.muster.node.Surroundings;
-import io.muster.node.relay.Role;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.ObjectType;
 import io.muster.placement.HousekeepingSettings;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
+import io.muster.replication.Timing;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
 import io.muster.server.monitor.HttpPort;
@@ -21,16 +20,15 @@ import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
+import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.random.RandomGeneratorFactory;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +42,8 @@ public final class Server implements PeerNetwork.Receiver {
     private final PeerNetwork peers;
     private final Node node;
     private final Traffic traffic = new Traffic();
-    private final Function<String, @Nullable Role> authenticate = _ -> Role.OPERATOR;
+
+    private final Security security;
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
     private final CompletableFuture<Void> readyToStop = new CompletableFuture<>();
     private boolean stopping;
@@ -57,8 +56,9 @@ public final class Server implements PeerNetwork.Receiver {
             Transport transport,
             SidePorts sidePorts) {
         this.nodeThread = nodeThread;
+        security = settings.security();
         PeerNetwork.Identity identity = new PeerNetwork.Identity(
-                seat.map().clusterId(), seat.node(), settings.whereabouts().address());
+                seat.map().clusterId(), seat.node(), settings.whereabouts().address(), settings.security());
         peers = new PeerNetwork(identity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
         Member self = sidePorts
                 .advertise(settings.whereabouts())
@@ -76,6 +76,7 @@ public final class Server implements PeerNetwork.Receiver {
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
                 new GroupStates(types, GroupStates.DEFAULT_FORGET_AFTER_MILLIS));
         NodeSettings nodeSettings = NodeSettings.defaults(MEMORY_BYTES)
+                .withTiming(Timing.electingAfter(settings.electionTimeout().toMillis()))
                 .withHousekeeping(HousekeepingSettings.defaults()
                         .withGraceMillis(settings.repairAfter().toMillis()));
         node = new Node(seat, folder.contents(), nodeSettings, surroundings);
@@ -87,19 +88,21 @@ public final class Server implements PeerNetwork.Receiver {
         EventThread nodeThread = new EventThread("node", transport);
         DataFolder folder = new DataFolder(settings.data(), nodeThread);
         Descriptors descriptors = Descriptors.ofThisProcess();
-        Listener listener = new Listener(settings.listen(), transport, descriptors);
+        Listener listener = new Listener(settings.listen(), transport, descriptors, settings.security());
         SidePorts sidePorts = new SidePorts(settings, transport, descriptors);
+
         Seat seat = takeSeat(settings, folder, listener);
         Server server = new Server(settings, seat, folder, nodeThread, transport, sidePorts);
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);
         listener.serve(relays, server.peers);
         server.serveSidePorts(sidePorts, relays, settings.whereabouts().address());
         LOG.info(
-                "Node {} of cluster {} listens on {} ({}; relays: {})",
+                "Node {} of cluster {} listens on {} ({}; {}; relays: {})",
                 seat.node(),
                 seat.map().clusterId(),
                 settings.listen(),
                 transport.name(),
+                settings.security(),
                 relays.size());
         return server;
     }
@@ -171,14 +174,15 @@ public final class Server implements PeerNetwork.Receiver {
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
         Monitor monitor = new Monitor(node, nodeThread, traffic, ports.thread());
         ports.serve(
-                new RedisPort(node.map().clusterId(), authenticate, MEMORY_BYTES),
+                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES),
                 relays,
-                new HttpPort(monitor, address.toString(), Muster::builder, authenticate));
+                new HttpPort(monitor, address.toString(), security::client, security::roleOf));
     }
 
     private RelayHost hostRelay(EventThread thread, ClientMemory memory) {
-        RelayHost host = new RelayHost(node.newRelay(thread), thread, memory, authenticate);
+        RelayHost host = new RelayHost(node.newRelay(thread), thread, memory, security::roleOf);
         host.relay().meterWith(traffic.newMeter());
+
         thread.afterEachBatch(host::turn);
         return host;
     }

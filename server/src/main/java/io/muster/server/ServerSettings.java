@@ -1,6 +1,7 @@
 package io.muster.server;
 
 import io.muster.server.net.Address;
+import io.muster.server.security.Security;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param join members to ask for a place, if the data folder is blank
  * @param clusterId if given, the node refuses to be part of any other cluster
  * @param repairAfter how long a peer may be silent before its replicas are rebuilt elsewhere
+ * @param electionTimeout how long a primary may be silent before its backups look for another
  */
 public record ServerSettings(
         Path data,
@@ -20,6 +22,8 @@ public record ServerSettings(
         List<Address> join,
         @Nullable String clusterId,
         Duration repairAfter,
+        Duration electionTimeout,
+        Security security,
         Threads threads) {
 
     /**

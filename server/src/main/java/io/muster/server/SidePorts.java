@@ -6,6 +6,8 @@ import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
 import io.muster.server.redis.RedisPort;
+import io.muster.server.security.Port;
+import io.muster.server.security.Security;
 import io.netty.channel.Channel;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import java.io.IOException;
@@ -22,6 +24,7 @@ final class SidePorts {
     private final Address main;
     private final Transport transport;
     private final Descriptors descriptors;
+    private final Security security;
     private final int respPort;
     private final int httpPort;
     private final EventThread thread;
@@ -30,6 +33,7 @@ final class SidePorts {
     SidePorts(ServerSettings settings, Transport transport, Descriptors descriptors) {
         this.transport = transport;
         this.descriptors = descriptors;
+        security = settings.security();
         main = settings.listen();
         Whereabouts wanted = settings.whereabouts();
         respPort = choose("Redis", wanted.resp(), wanted.respPort());
@@ -52,13 +56,15 @@ final class SidePorts {
         listen(respPort, new Acceptor(thread, channel -> {
             RelayHost relay = relays.get(nextRelay);
             nextRelay = (nextRelay + 1) % relays.size();
-            admit(channel, relay.thread(), () -> redis.adopt(channel, relay), descriptors.clients());
+            admit(channel, Port.REDIS, relay.thread(), () -> redis.adopt(channel, relay), descriptors.clients());
         }));
-        listen(httpPort, new Acceptor(thread, channel -> admit(channel, thread, () -> http.adopt(channel), null)));
+        listen(
+                httpPort,
+                new Acceptor(thread, channel -> admit(channel, Port.HTTP, thread, () -> http.adopt(channel), null)));
     }
 
     /** Every connection to either port passes through here, and gets its handlers on the thread that will own it. */
-    private void admit(Channel channel, EventThread owner, Runnable addHandlers, @Nullable Semaphore share) {
+    private void admit(Channel channel, Port port, EventThread owner, Runnable addHandlers, @Nullable Semaphore share) {
         if (!hold(descriptors.accepted(), channel) || (share != null && !hold(share, channel))) {
             owner.loop().register(channel).addListener(_ -> channel.close());
             return;
@@ -68,6 +74,7 @@ final class SidePorts {
                     .setAllocator(Transport.BUFFERS)
                     .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(RelayHost.READ_BYTES));
             addHandlers.run();
+            security.guard(channel, port);
             owner.loop().register(channel);
         });
     }

@@ -13,6 +13,7 @@ import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.security.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -38,18 +39,23 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
     private final Listener listener;
 
     Endpoint(String clusterId, int id, PeerNetwork.Bounds bounds, Transport transport) {
+        this(clusterId, id, bounds, transport, Security.NONE);
+    }
+
+    Endpoint(String clusterId, int id, PeerNetwork.Bounds bounds, Transport transport, Security security) {
         this.clusterId = clusterId;
         this.id = id;
         nodeThread = new EventThread("node", transport);
         relayThread = new EventThread("relay", transport);
-        network = new PeerNetwork(new PeerNetwork.Identity(clusterId, id, address), bounds, nodeThread, transport);
+        network = new PeerNetwork(
+                new PeerNetwork.Identity(clusterId, id, address, security), bounds, nodeThread, transport);
         network.deliverTo(this);
         Relay relay = new Relay(this, 0, new int[] {0}, 1 << 20, 1000, new SplittableRandom(1));
-        RelayHost host = new RelayHost(relay, relayThread, new ClientMemory(0), _ -> Role.CLIENT);
+        RelayHost host = new RelayHost(relay, relayThread, new ClientMemory(0), security::roleOf);
         relayThread.afterEachBatch(host::turn);
         nodeThread.start();
         relayThread.start();
-        listener = new Listener(address, transport, descriptors);
+        listener = new Listener(address, transport, descriptors, security);
         listener.serve(List.of(host), network);
     }
 

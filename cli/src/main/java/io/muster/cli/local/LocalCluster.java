@@ -7,15 +7,18 @@ import io.muster.cli.ClusterView;
 import io.muster.cli.CommandFailure;
 import io.muster.cli.Patience;
 import io.muster.cli.Survey;
+import io.muster.client.Credentials;
 import io.muster.client.Muster;
 import io.muster.server.Founding;
 import io.muster.server.Whereabouts;
 import io.muster.server.net.Address;
+import io.muster.server.security.CredentialsFolder;
 import io.muster.storage.FileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -33,6 +36,9 @@ import java.util.stream.Stream;
  */
 public final class LocalCluster implements AutoCloseable {
     public static final int MAX_NODES = 48;
+
+    /** The node flag that makes a cluster with credentials. Nodes run in their own folders. */
+    public static final String SECURE = "--node-credentials=../credentials/node";
 
     /** Below the ports that the kernel gives to outgoing connections. */
     private static final int FIRST_SPARE_PORT = 20_000;
@@ -128,7 +134,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public Muster.Builder client() {
-        return Muster.builder().addresses(addresses());
+        Muster.Builder client = Muster.builder().addresses(addresses());
+        return isSecure() ? client.credentials(Credentials.read(credentials().operator())) : client;
+    }
+
+    public boolean isSecure() {
+        return layout.nodeFlags().contains(SECURE);
+    }
+
+    public CredentialsFolder credentials() {
+        return new CredentialsFolder(directory.resolve("credentials"));
     }
 
     /** Starts the node if it is down, and returns once it listens. One whose data was wiped joins again. */
@@ -239,6 +254,9 @@ public final class LocalCluster implements AutoCloseable {
                 throw CommandFailure.refused(directory + " already holds a cluster's data");
             }
             nodes().forEach(NodeProcess::checkPortFree);
+            if (isSecure() && !credentials().exists()) {
+                credentials().create(List.of(), CredentialsFolder.USUAL_LIFE);
+            }
             List<Address> founders = addresses().stream().map(Address::parse).toList();
             Founding founding = new Founding(
                     clusterId(),
@@ -249,6 +267,8 @@ public final class LocalCluster implements AutoCloseable {
                 founding.write(node.data(), founders.get(node.index()));
             }
             save(layout);
+        } catch (GeneralSecurityException e) {
+            throw CommandFailure.refused("cannot make credentials: " + e.getMessage());
         }
     }
 

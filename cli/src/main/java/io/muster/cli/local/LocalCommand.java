@@ -4,6 +4,7 @@ import io.muster.cli.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,20 @@ public final class LocalCommand {
                         "For a new cluster: how long a node may be down before its replicas are rebuilt elsewhere. Default: 30s.")
         private @Nullable Duration repairAfter;
 
+        @Option(
+                names = "--secure",
+                description = "For a new cluster: demands TLS and tokens, which it makes in D/credentials.")
+        private boolean secure;
+
         List<String> nodeFlags() {
-            return repairAfter == null ? List.of() : List.of("--repair-after=" + repairAfter.toSeconds() + "s");
+            List<String> flags = new ArrayList<>();
+            if (repairAfter != null) {
+                flags.add("--repair-after=" + repairAfter.toSeconds() + "s");
+            }
+            if (secure) {
+                flags.add(LocalCluster.SECURE);
+            }
+            return flags;
         }
     }
 
@@ -78,6 +91,9 @@ public final class LocalCommand {
                 || (shape.port != null && shape.port != cluster.port())) {
             throw CommandFailure.refused(folder.path + " holds a cluster of " + cluster.size() + " nodes from port "
                     + cluster.port() + ": leave out --nodes and --port, or use `muster local add`");
+        }
+        if (shape.secure && !cluster.isSecure()) {
+            throw CommandFailure.refused(folder.path + " holds a cluster that was created without --secure");
         }
         if (!shape.cpus.isEmpty()) {
             cluster.pinTo(shape.cpus);
@@ -114,7 +130,9 @@ public final class LocalCommand {
                 .filter(NodeProcess::isRunning)
                 .map(NodeProcess::address)
                 .toList();
-        System.out.println(
-                up.size() + " of " + cluster.size() + " nodes are up: MUSTER_CLUSTER=" + String.join(",", up));
+        System.out.println(up.size() + " of " + cluster.size() + " nodes are up: MUSTER_CLUSTER=" + String.join(",", up)
+                + (cluster.isSecure()
+                        ? " MUSTER_CREDENTIALS=" + cluster.credentials().operator()
+                        : ""));
     }
 }

@@ -38,4 +38,10 @@ public record Settings(
             throw new IllegalArgumentException("an auth token can have " + MAX_TOKEN_BYTES + " bytes at most");
         }
     }
+
+    /** Leaves the token out. */
+    @Override
+    public String toString() {
+        return "a client of " + addresses;
+    }
 }

@@ -7,21 +7,20 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Real time and sockets for one client, on one of the process's I/O threads. */
 public final class SocketEnvironment implements Environment {
     private static final Suspects SUSPECTS = new Suspects();
 
-    private final @Nullable SSLContext tls;
+    private final @Nullable Tls tls;
     private final RandomGenerator random =
             new SplittableRandom(ThreadLocalRandom.current().nextLong());
     private final Loop loop = Loop.next();
     private final Alarms.Alarm alarm = new Alarms.Alarm();
 
     /** Throws {@link IllegalArgumentException} if an address is not of the form HOST:PORT. */
-    public SocketEnvironment(List<String> addresses, @Nullable SSLContext tls) {
+    public SocketEnvironment(List<String> addresses, @Nullable Tls tls) {
         for (String address : addresses) {
             Endpoint.parse(address);
         }

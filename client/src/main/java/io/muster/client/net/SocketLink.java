@@ -16,7 +16,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +63,13 @@ final class SocketLink implements Link {
         wire = encrypted ? new Outbox() : frames;
     }
 
-    static SocketLink open(String address, @Nullable SSLContext context, Loop loop, Listener listener) {
-        SocketLink link = new SocketLink(loop, listener, context != null);
+    static SocketLink open(String address, @Nullable Tls trust, Loop loop, Listener listener) {
+        SocketLink link = new SocketLink(loop, listener, trust != null);
         try {
             Endpoint endpoint = Endpoint.parse(address);
             Runnable resolve = () -> {
                 InetSocketAddress resolved = endpoint.resolve();
-                loop.execute(() -> link.connect(endpoint, resolved, context));
+                loop.execute(() -> link.connect(endpoint, resolved, trust));
             };
             if (endpoint.isNumeric()) {
                 resolve.run();
@@ -142,12 +141,12 @@ final class SocketLink implements Link {
         }
     }
 
-    private void connect(Endpoint endpoint, InetSocketAddress resolved, @Nullable SSLContext context) {
+    private void connect(Endpoint endpoint, InetSocketAddress resolved, @Nullable Tls trust) {
         try {
             if (resolved.isUnresolved()) {
                 throw new UnknownHostException("unknown host");
             }
-            SelectionKey registered = register(endpoint, context);
+            SelectionKey registered = register(endpoint, trust);
             if (registered != null && ((SocketChannel) registered.channel()).connect(resolved)) {
                 finishConnecting(registered);
             }
@@ -156,12 +155,11 @@ final class SocketLink implements Link {
         }
     }
 
-    private synchronized @Nullable SelectionKey register(Endpoint endpoint, @Nullable SSLContext context)
-            throws IOException {
+    private synchronized @Nullable SelectionKey register(Endpoint endpoint, @Nullable Tls trust) throws IOException {
         if (closed) {
             return null;
         }
-        tls = context == null ? null : new TlsSession(context, endpoint);
+        tls = trust == null ? null : new TlsSession(trust, endpoint);
         socket = SocketChannel.open();
         socket.configureBlocking(false);
         socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -244,11 +242,10 @@ final class SocketLink implements Link {
 
     private void fail(Throwable cause) {
         close();
-        String reason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
-        if (cause.getCause() instanceof CertificateException) {
-            listener.rejected("its certificate was not accepted: " + reason);
+        if (cause instanceof TlsSession.NotTlsException || cause.getCause() instanceof CertificateException) {
+            listener.rejected(Tls.explain(cause));
         } else {
-            listener.closed(reason);
+            listener.closed(cause.getMessage() == null ? cause.toString() : cause.getMessage());
         }
     }
 

@@ -6,18 +6,45 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertPathBuilderException;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Makes TLS contexts. */
-public final class Tls {
-    private Tls() {}
+/**
+ * Whom a client trusts.
+ *
+ * @param name what a node's certificate must be for, or null for the host that was dialed
+ */
+public record Tls(SSLContext context, @Nullable String name) {
+    /** In every node's certificate, wherever the node runs. No public authority signs for this domain. */
+    public static final String NODE_NAME = "node.muster.internal";
 
-    /** A context that trusts only the certificates in a PEM file. */
-    public static SSLContext trusting(Path certificates) {
+    public static final String NOT_SPOKEN = "it does not speak TLS: leave the credentials out, or secure the node";
+
+    /** Why a handshake failed, for someone who has to put it right. */
+    public static String explain(Throwable failure) {
+        Throwable root = failure;
+        boolean unknownIssuer = false;
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            unknownIssuer |= cause instanceof CertPathBuilderException;
+            root = cause;
+        }
+        if (root instanceof CertificateExpiredException) {
+            return "its certificate was not accepted: it has expired (" + root.getMessage() + ")";
+        }
+        return unknownIssuer
+                ? "its certificate was not accepted: another authority issued it. Are these another cluster's credentials?"
+                : (root instanceof GeneralSecurityException ? "its certificate was not accepted: " : "")
+                        + root.getMessage();
+    }
+
+    /** Trusts the nodes that an authority in this PEM file vouches for. */
+    public static Tls trusting(Path certificates) {
         try (InputStream in = Files.newInputStream(certificates)) {
             KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
             trusted.load(null, null);
@@ -32,7 +59,7 @@ public final class Tls {
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
-            return context;
+            return new Tls(context, NODE_NAME);
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read certificates from " + certificates + ": " + e, e);
         }

@@ -2,7 +2,6 @@ package io.muster.client.net;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.HandshakeStatus;
@@ -12,12 +11,25 @@ import javax.net.ssl.SSLParameters;
 /** One connection's encryption. Between events it holds only the start of an incomplete record. Not thread-safe. */
 final class TlsSession {
     private static final byte[] NOTHING = new byte[0];
+    private static final int ALERT_RECORD = 21;
+    private static final int HANDSHAKE_RECORD = 22;
 
     private final SSLEngine engine;
     private byte[] incomplete = NOTHING;
+    private boolean answered;
 
-    TlsSession(SSLContext context, Endpoint endpoint) throws SSLException {
-        engine = context.createSSLEngine(endpoint.host(), endpoint.port());
+    /** The other end answered in some other protocol. */
+    static final class NotTlsException extends SSLException {
+        private static final long serialVersionUID = 1L;
+
+        NotTlsException() {
+            super(Tls.NOT_SPOKEN);
+        }
+    }
+
+    TlsSession(Tls trust, Endpoint endpoint) throws SSLException {
+        String name = trust.name();
+        engine = trust.context().createSSLEngine(name == null ? endpoint.host() : name, endpoint.port());
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -52,6 +64,12 @@ final class TlsSession {
 
     /** Decrypts the whole records into the loop's plain bytes, and returns how many those are. */
     int decrypt(ByteBuffer input, Outbox records, Loop loop) throws SSLException {
+        if (!answered && input.hasRemaining()) {
+            answered = true;
+            if (input.get(0) != HANDSHAKE_RECORD && input.get(0) != ALERT_RECORD) {
+                throw new NotTlsException();
+            }
+        }
         ByteBuffer plain = ByteBuffer.wrap(loop.plainBytes);
         boolean progress = true;
         while (progress && input.hasRemaining()) {

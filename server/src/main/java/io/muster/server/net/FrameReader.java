@@ -68,11 +68,15 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     /** Tells the other side why, and closes. */
     public final void refuse(Status status, String reason) {
+        channel.write(Unpooled.wrappedBuffer(goodbye(status, reason)));
+        end();
+    }
+
+    public static byte[] goodbye(Status status, String reason) {
         ByteWriter goodbye = new ByteWriter();
         int begun = Frames.begin(goodbye, Frames.GOODBYE);
         goodbye.raw(status.result(reason)).endSection(begun);
-        channel.write(Unpooled.wrappedBuffer(goodbye.toArray()));
-        end();
+        return goodbye.toArray();
     }
 
     /** Ignores all further input, and closes once what was written has gone out. */

@@ -77,6 +77,7 @@ final class Dial {
                             : String.valueOf(connecting.cause().getMessage()));
         } else if (!over) {
             connected.pipeline().addLast(new AnswerReader(connected));
+            network.self().security().dial(connected, peer::refusedUs);
             connected.writeAndFlush(Unpooled.wrappedBuffer(hello.encode()));
         }
     }

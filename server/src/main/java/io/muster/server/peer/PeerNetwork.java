@@ -5,6 +5,7 @@ import io.muster.node.Network;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Transport;
+import io.muster.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -23,8 +24,8 @@ public final class PeerNetwork implements Network {
         void linkClosed(int peer);
     }
 
-    /** Who this node is to its peers. */
-    public record Identity(String clusterId, int node, Address address) {}
+    /** Who this node is to its peers, and how it and they prove that. */
+    public record Identity(String clusterId, int node, Address address, Security security) {}
 
     /**
      * When a link is given up.
@@ -77,6 +78,11 @@ public final class PeerNetwork implements Network {
     @Override
     public void reset(int peer) {
         peer(peer).reset();
+    }
+
+    /** Whether the other end of an accepted connection may greet as a node at all. Any thread may ask. */
+    public boolean admits(Channel accepted) {
+        return self.security().isNode(accepted);
     }
 
     /** Why this greeting is not for us, or null if it is. Any thread may ask. */

@@ -1,0 +1,136 @@
+package io.muster.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
+import io.muster.server.security.CredentialsFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class SecurityIT {
+    @TempDir
+    static Path scratch;
+
+    private static LocalCluster cluster;
+    private static CredentialsFolder credentials;
+    private static Shell stranger;
+    private static Shell worker;
+    private static Shell operator;
+
+    @BeforeAll
+    static void startSecuredCluster() throws Exception {
+        Path folder = scratch.resolve("cluster");
+        new Shell(scratch)
+                .run("local start --secure --port " + LocalCluster.freePorts() + " --dir", folder)
+                .succeeds();
+        cluster = LocalCluster.open(folder);
+        credentials = cluster.credentials();
+        stranger = new Shell(scratch).with("MUSTER_CLUSTER", String.join(",", cluster.addresses()));
+        worker = stranger.with("MUSTER_CREDENTIALS", credentials.worker().toString());
+        operator = stranger.with("MUSTER_CREDENTIALS", credentials.operator().toString());
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.delete();
+    }
+
+    @Test
+    void aWorkerCallsLooksAndTrains() throws Exception {
+        assertThat(worker.run("call counter trees add 2").succeeds()).isEqualTo("2");
+        assertThat(stranger.run("call counter trees get --credentials", credentials.worker())
+                        .succeeds())
+                .isEqualTo("2");
+        assertThat(worker.run("status --json").json().get("nodes").size()).isGreaterThanOrEqualTo(3);
+        assertThat(worker.run("where trees --json").json().get("replicas")).isNotEmpty();
+        assertThat(worker.run("forest --workers 4 --trees 2 --json")
+                        .json()
+                        .get("identical")
+                        .asBoolean())
+                .isTrue();
+        assertThat(worker.run("bench mix --workers 20 --rate 500 --objects 100 --seconds 1 --warmup 0 --json")
+                        .json()
+                        .get("violations")
+                        .asInt(-1))
+                .isZero();
+    }
+
+    @Test
+    void aNodeJoinsAtAnyAddressAndOnlyAnOperatorDrainsIt() throws Exception {
+        String address = "127.0.0.2:" + LocalCluster.freePorts();
+        String join = "node --listen " + address + " --join " + cluster.node(0).address() + " --data";
+        stranger.run(join, scratch.resolve("plain")).fails(1, "needs TLS");
+        try (Shell.Started node =
+                stranger.start(join, scratch.resolve("late"), "--node-credentials", credentials.node())) {
+            while (!worker.run("status --json").json().get("nodes").toString().contains(address)) {
+                assertThat(node.process().isAlive()).isTrue();
+            }
+            cluster.awaitHealthy();
+            assertThat(worker.run("call counter late add 1 --cluster", address).succeeds())
+                    .isEqualTo("1");
+            worker.run("drain", address).fails(1, "only an operator");
+            operator.run("drain", address).succeeds();
+            assertThat(node.finish().status()).isZero();
+        }
+    }
+
+    @Test
+    void eachMistakeIsNamed() throws Exception {
+        Path other = scratch.resolve("other");
+        stranger.run("secure", other).succeeds();
+        Shell trusting = stranger.with(
+                "MUSTER_TLS_CA", credentials.worker().resolve("ca.pem").toString());
+        for (String command : List.of("call counter trees get", "status --wait 1m")) {
+            stranger.run(command).fails(1, "needs TLS");
+            trusting.run(command).fails(1, "token is missing or wrong");
+            trusting.with("MUSTER_TOKEN", "x".repeat(64)).run(command).fails(1, "token is missing or wrong");
+            stranger.run(command, "--credentials", other.resolve("worker")).fails(1, "another authority");
+            stranger.run(command, "--credentials", other).fails(2, "cannot read a worker's or an operator's");
+        }
+        try (LocalCluster plain = LocalCluster.create(scratch.resolve("unsecured"), 1)) {
+            worker.run("status --cluster", plain.node(0).address()).fails(1, "does not speak TLS");
+        }
+        stranger.run("secure", other).fails(1, "already holds credentials");
+        stranger.run("secure --hosts a/b", scratch.resolve("never")).fails(2, "'a/b' is neither");
+        assertThat(scratch.resolve("never")).doesNotExist();
+    }
+
+    @Test
+    void aNodeWithoutCredentialsStaysOnLoopback() throws Exception {
+        String open = "node --listen 0.0.0.0:7400 --advertise 127.0.0.1:7400 --data";
+        stranger.run(open, scratch.resolve("never-made")).fails(2, "--node-credentials", "--insecure");
+        assertThat(scratch.resolve("never-made")).doesNotExist();
+    }
+
+    @Test
+    void secretsStayInFilesThatOnlyTheirOwnerReads() throws Exception {
+        try (Stream<Path> files = Files.walk(credentials.root()).skip(1)) {
+            for (Path file : files.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                        .endsWith("------");
+            }
+        }
+        String[] tokens = {tokenIn(credentials.worker()), tokenIn(credentials.operator())};
+        assertThat(operator.run("status --json").succeeds()).doesNotContain(tokens);
+        for (NodeProcess node : cluster.nodes()) {
+            assertThat(node.process().orElseThrow().info().commandLine().orElseThrow())
+                    .doesNotContain(tokens);
+            assertThat(Files.readString(node.log())).contains("TLS by").doesNotContain(tokens);
+        }
+    }
+
+    private static String tokenIn(Path folder) throws IOException {
+        return Files.readString(folder.resolve("token")).strip();
+    }
+}

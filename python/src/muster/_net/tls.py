@@ -1,0 +1,35 @@
+"""Whom a client trusts. Imported only when TLS is wanted, since `ssl` is slow to load."""
+
+from __future__ import annotations
+
+import os
+import ssl
+
+#: In every node's certificate, wherever the node runs.
+NODE_NAME = "node.muster.internal"
+
+
+class _ClusterTrust(ssl.SSLContext):
+    """Trusts a cluster's own authority, which signs only for its nodes."""
+
+
+def trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
+    context = _ClusterTrust(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(authority)
+    except OSError as error:
+        raise ValueError(f"cannot read certificates from {os.fspath(authority)!r}: {error}") from None
+    return context
+
+
+def name_to_verify(context: ssl.SSLContext, host: str) -> str:
+    return NODE_NAME if isinstance(context, _ClusterTrust) else host
+
+
+def refusal_in(error: ssl.SSLError) -> str | None:
+    """Why a handshake failed, if trying again would not help."""
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"its certificate is not trusted: {error.verify_message}"
+    if error.reason in ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE"):
+        return "it does not speak TLS: leave the credentials out, or secure the node"
+    return None

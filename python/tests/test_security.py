@@ -1,0 +1,51 @@
+import asyncio
+
+import pytest
+from conftest import command, running_cluster
+
+import muster
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory):
+    yield from running_cluster(tmp_path_factory.mktemp("secured"), "--secure")
+
+
+@pytest.fixture
+def worker(secured):
+    return secured.folder / "credentials" / "worker"
+
+
+def test_a_folder_of_credentials_is_all_that_a_worker_needs(secured, worker, monkeypatch):
+    large = bytes(range(256)) * 40_000
+    with muster.Client(secured.nodes, credentials=worker) as client:
+        client.value("v").set(large)
+
+    async def read():
+        async with muster.AsyncClient(secured.nodes) as client:
+            return await client.value("v").get()
+
+    monkeypatch.setenv("MUSTER_CREDENTIALS", str(worker))
+    assert asyncio.run(read()) == large
+
+
+def test_the_token_may_come_from_the_environment(secured, worker, monkeypatch):
+    monkeypatch.setenv("MUSTER_TLS_CA", str(worker / "ca.pem"))
+    monkeypatch.setenv("MUSTER_TOKEN", (worker / "token").read_text().strip())
+    with muster.Client(secured.nodes) as client:
+        assert client.counter("c").add(2) == 2
+
+
+def test_each_mistake_is_named(cluster, secured, worker, tmp_path):
+    command("secure", tmp_path)
+    for nodes, settings, words in [
+        (secured.nodes, {}, "needs TLS"),
+        (secured.nodes, {"tls": worker / "ca.pem"}, "token is missing or wrong"),
+        (secured.nodes, {"credentials": worker, "token": "x" * 64}, "token is missing or wrong"),
+        (secured.nodes, {"credentials": tmp_path / "worker"}, "certificate is not trusted"),
+        (cluster.nodes, {"credentials": worker}, "does not speak TLS"),
+    ]:
+        with muster.Client(nodes, **settings) as client, pytest.raises(muster.DidNotHappenError, match=words):
+            client.ready()
+    with pytest.raises(ValueError, match="credentials"):
+        muster.Client(credentials=tmp_path / "node")

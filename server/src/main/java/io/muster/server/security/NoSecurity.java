@@ -1,0 +1,35 @@
+package io.muster.server.security;
+
+import io.muster.client.Muster;
+import io.muster.node.relay.Role;
+import io.netty.channel.Channel;
+import java.util.function.Consumer;
+
+/** See {@link Security#NONE}. */
+final class NoSecurity implements Security {
+    @Override
+    public Role roleOf(String token) {
+        return Role.OPERATOR;
+    }
+
+    @Override
+    public void guard(Channel accepted, Port port) {}
+
+    @Override
+    public boolean isNode(Channel accepted) {
+        return true;
+    }
+
+    @Override
+    public void dial(Channel connected, Consumer<String> refused) {}
+
+    @Override
+    public Muster.Builder client() {
+        return Muster.builder();
+    }
+
+    @Override
+    public String toString() {
+        return "no TLS";
+    }
+}

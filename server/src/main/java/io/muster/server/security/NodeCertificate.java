@@ -1,0 +1,95 @@
+package io.muster.server.security;
+
+import io.muster.client.Credentials;
+import io.muster.client.net.Tls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.PKIXParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node shows and whom it trusts. It is checked as it is read, so that a mistake is not left to handshakes. */
+record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Certificate> authorities) {
+    static final String FILE = "node.pem";
+    static final String KEY_FILE = "node.key";
+
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCertificate.class);
+    private static final Duration WARN_BEFORE = Duration.ofDays(30);
+    private static final String RENEW = "make a new one with `muster secure --renew`";
+
+    static NodeCertificate read(Path folder) throws IOException, GeneralSecurityException {
+        NodeCertificate node = new NodeCertificate(
+                Pem.readKey(folder.resolve(KEY_FILE)),
+                Pem.readCertificates(folder.resolve(FILE)),
+                Pem.readCertificates(folder.resolve(Credentials.AUTHORITY_FILE)));
+        node.checkExpiry();
+        node.checkIssuer();
+        node.checkKey();
+        if (!namesNode(node.chain.getFirst())) {
+            throw new CertificateException(FILE + " does not have the name " + Tls.NODE_NAME);
+        }
+        return node;
+    }
+
+    static boolean namesNode(X509Certificate certificate) throws CertificateParsingException {
+        Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+        return names != null && names.contains(List.of(GeneralName.dNSName, Tls.NODE_NAME));
+    }
+
+    @Override
+    public String toString() {
+        return chain.getFirst().getSubjectX500Principal().getName();
+    }
+
+    private void checkExpiry() throws CertificateException {
+        Instant expiry = chain.getFirst().getNotAfter().toInstant();
+        Duration left = Duration.between(Instant.now(), expiry);
+        if (left.isNegative()) {
+            throw new CertificateException(FILE + " expired at " + expiry + ": " + RENEW);
+        }
+        if (left.compareTo(WARN_BEFORE) < 0) {
+            LOG.warn("The node's certificate expires at {}: {}", expiry, RENEW);
+        }
+    }
+
+    private void checkIssuer() throws GeneralSecurityException {
+        PKIXParameters trust = new PKIXParameters(authorities.stream()
+                .map(authority -> new TrustAnchor(authority, null))
+                .collect(Collectors.toSet()));
+        trust.setRevocationEnabled(false);
+        try {
+            CertPathValidator.getInstance("PKIX")
+                    .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), trust);
+        } catch (CertPathValidatorException e) {
+            throw new CertificateException(
+                    Credentials.AUTHORITY_FILE + " does not vouch for " + FILE + ": " + e.getMessage(), e);
+        }
+    }
+
+    private void checkKey() throws GeneralSecurityException {
+        Signature signature =
+                Signature.getInstance(key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : Authority.SIGNATURE);
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(chain.getFirst().getPublicKey());
+        if (!signature.verify(signed)) {
+            throw new CertificateException(KEY_FILE + " is not the key of " + FILE);
+        }
+    }
+}
