@@ -17,6 +17,7 @@
     <module>client</module>
     <module>objects</module>
     <module>state</module>
+    <module>types</module>
     <module>storage</module>
     <module>replication</module>
     <module>placement</module>
@@ -26,6 +27,7 @@
     <module>faults</module>
     <module>bench</module>
     <module>examples/random-forest</module>
+    <module>examples/best-split</module>
     <module>cli</module>
   </modules>
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -40,6 +41,8 @@ import picocli.CommandLine.ScopeType;
             LocalCommand.class,
             CallCommand.class,
             NamespaceCommand.class,
+            DeployCommand.class,
+            TypesCommand.class,
             BenchCommand.class,
             StatusCommand.class,
             WhereCommand.class,
@@ -81,6 +84,9 @@ public final class MusterCommand {
 
     /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
     private static int explain(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
+        if (failure instanceof CompletionException && failure.getCause() instanceof Exception cause) {
+            return explain(cause, command, parsed);
+        }
         CommandFailure explained = switch (failure) {
             case CommandFailure own -> own;
             case MusterException call -> CommandFailure.of(call);

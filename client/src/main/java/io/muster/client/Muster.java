@@ -76,6 +76,11 @@ public final class Muster implements AutoCloseable {
         return new SharedSemaphore(caller, name);
     }
 
+    /** An object of a type of your own, given by its interface. An operator must have deployed the type. */
+    public <T> OwnObject<T> object(Class<T> type, String name) {
+        return new OwnObject<>(caller, type, name);
+    }
+
     public Namespaces namespaces() {
         return new Namespaces(caller);
     }

@@ -60,6 +60,7 @@ public final class Node {
     private final Router router;
     private final Home home = new RelayHome();
     private final SystemCalls systemCalls;
+    private final Fencing fencing;
     private final Housekeeper housekeeper;
     private final long startedAt;
     private volatile ClusterMap map;
@@ -99,6 +100,7 @@ public final class Node {
                 group -> map().nodesOf(group)));
         router = new Router(id, map, clock, peers, relays, groups::onCalls, settings.timing());
         systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
+        fencing = new Fencing(outside.states(), systemCalls);
         groups.load(contents);
         startedAt = clock.now();
         serving = map.servingAddresses().size() == 1 && !groups.all().isEmpty();
@@ -251,6 +253,7 @@ public final class Node {
     }
 
     private void tick(long now) {
+        fencing.tick();
         nextTickAt = (now / TICK_MILLIS + 1) * TICK_MILLIS;
         groups.tick();
         if (stopping && groups.hasGroupToHandOver()) {

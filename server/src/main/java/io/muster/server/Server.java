@@ -22,6 +22,7 @@ import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
+import io.muster.types.TypeJar;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class Server implements PeerNetwork.Receiver {
                 nodeThread,
                 System::nanoTime,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
-                new GroupStates(types, GroupStates.DEFAULT_FORGET_AFTER_MILLIS));
+                new GroupStates(types, GroupStates.DEFAULT_FORGET_AFTER_MILLIS, TypeJar::load));
         NodeSettings nodeSettings = NodeSettings.defaults(MEMORY_BYTES)
                 .withTiming(Timing.electingAfter(settings.electionTimeout().toMillis()))
                 .withHousekeeping(HousekeepingSettings.defaults()

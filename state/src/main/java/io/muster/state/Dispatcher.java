@@ -14,8 +14,10 @@ final class Dispatcher {
     private final Images images;
     private final ObjectHost host;
     private final HotSampler sampler;
+    private final OwnCalls ownCalls;
 
-    Dispatcher(Types types, Images images, ObjectHost host, HotSampler sampler) {
+    Dispatcher(Types types, Images images, ObjectHost host, HotSampler sampler, OwnCalls ownCalls) {
+        this.ownCalls = ownCalls;
         this.types = types;
         this.images = images;
         this.host = host;
@@ -34,7 +36,12 @@ final class Dispatcher {
                 throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
             }
             StoredObject object = space == null ? null : find(space, key, call, method.type());
-            host.read(object == null ? create(call, method) : object, method.name(), call);
+            StoredObject target = object == null ? create(call, method) : object;
+            if (method.type() instanceof OwnType code) {
+                host.complete(ownCalls.read(code, (OwnObject) target.live, method.name(), call));
+            } else {
+                host.read(target, method.name(), call);
+            }
         } catch (Refusal refusal) {
             host.complete(refusal.result());
         }
@@ -51,7 +58,7 @@ final class Dispatcher {
             StoredObject found = find(space, key, call, method.type());
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
-            } else if (method.effect() == Effect.READS) {
+            } else if (method.effect() == Effect.READS && !(method.type() instanceof OwnType)) {
                 host.read(found == null ? create(call, method) : found, method.name(), call);
             } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
                 return false;
@@ -62,6 +69,9 @@ final class Dispatcher {
                     space.objects.add(key, object);
                 } else {
                     space.objects.reweigh(key, object);
+                }
+                if (method.type() instanceof OwnType) {
+                    ownCalls.queued(space.generation, object);
                 }
             }
         } catch (Refusal refusal) {

@@ -2,6 +2,7 @@ package io.muster.state;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -24,6 +25,7 @@ final class Group implements GroupState {
     private final Clocks clocks;
     private final ObjectHost host;
     private final Dispatcher dispatcher;
+    private final OwnCalls ownCalls;
     private final HotSampler sampler = new HotSampler();
     private final CallRecord record = new CallRecord();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -36,7 +38,8 @@ final class Group implements GroupState {
         this.namespaces = namespaces;
         clocks = namespaces.clocks;
         host = new ObjectHost(clocks, namespaces.images);
-        dispatcher = new Dispatcher(types, namespaces.images, host, sampler);
+        ownCalls = new OwnCalls(types, namespaces, host);
+        dispatcher = new Dispatcher(types, namespaces.images, host, sampler, ownCalls);
     }
 
     @Override
@@ -51,7 +54,7 @@ final class Group implements GroupState {
         }
         if (RangeMethods.handles(call)) {
             host.letGo();
-            replies.send(origin, tag, new RangeMethods(namespaces, Slots.ofKey(key), end).apply(call, replies));
+            replies.send(origin, tag, rangeMethods(key).apply(call, replies));
         } else if (call.kind() != CallHeader.UNRECORDED) {
             applyOnce(call, key, origin, tag, full, replies);
         } else if (call.isSystem()) {
@@ -78,7 +81,7 @@ final class Group implements GroupState {
             return;
         }
         if (RangeMethods.handles(call)) {
-            replies.send(origin, tag, new RangeMethods(namespaces, Slots.ofKey(key), end).read(call));
+            replies.send(origin, tag, rangeMethods(key).read(call));
         } else {
             dispatcher.read(namespaces.find(call.namespace()), call, key);
             sendEnding(origin, tag, replies);
@@ -96,6 +99,11 @@ final class Group implements GroupState {
         Namespace space = namespaces.find(call.namespace());
         Client client = space == null ? null : space.clients.find(call);
         return answerKnown(client, call, fingerprint(call), origin, tag, replies);
+    }
+
+    private RangeMethods rangeMethods(long key) {
+        return new RangeMethods(
+                namespaces, Slots.ofKey(key), end, new OperatorMethods(types.deployments, ownCalls, end));
     }
 
     /** Returns the object's key, or refuses a call that is not for this group or whose namespace takes none. */
@@ -246,17 +254,28 @@ final class Group implements GroupState {
     }
 
     @Override
+    public byte @Nullable [] proposeRounds(long term) {
+        return ownCalls.propose(term);
+    }
+
+    @Override
+    public void applyRounds(ByteReader rounds, Replies replies) {
+        ownCalls.apply(rounds, true, replies);
+    }
+
+    @Override
     public GroupState splitOff(int slot) {
         invariant(start < slot && slot < end, "a split leaves slots on both sides", start, slot);
         Group upper = new Group(slot, end, types.copy(), namespaces.splitOff(slot));
         end = slot;
+        ownCalls.forgetWhatIsDue();
         host.letGo();
         return upper;
     }
 
     @Override
     public Image freeze() {
-        return namespaces.images.open(start, end, namespaces);
+        return namespaces.images.open(start, end, namespaces, types.deployments::write);
     }
 
     @Override

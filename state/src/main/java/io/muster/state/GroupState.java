@@ -1,5 +1,6 @@
 package io.muster.state;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,18 @@ public interface GroupState {
      */
     boolean answerRetry(CallView call, int origin, long tag, Replies replies);
 
+    /**
+     * Runs waiting calls of deployed types, changing nothing, and returns their outcomes for the log, if there are any.
+     *
+     * @param term in which this replica is the primary, or 0 if it is not
+     */
+    default byte @Nullable [] proposeRounds(long term) {
+        return null;
+    }
+
+    /** Applies what a primary's {@link #proposeRounds} returned, once it is committed. */
+    default void applyRounds(ByteReader rounds, Replies replies) {}
+
     /** Gives up the slots from {@code slot} on, with their objects, records and waiters. No image may be open. */
     GroupState splitOff(int slot);
 
@@ -85,5 +98,10 @@ public interface GroupState {
         GroupState empty(int start, int end);
 
         Restorer restorer();
+
+        /** The deployed types that these states have found not to be deterministic, since this was last asked. */
+        default List<Objection> takeObjections() {
+            return List.of();
+        }
     }
 }

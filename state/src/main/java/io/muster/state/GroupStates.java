@@ -1,7 +1,9 @@
 package io.muster.state;
 
 import io.muster.objects.ObjectType;
+import io.muster.objects.Program;
 import java.util.List;
+import java.util.function.Function;
 
 /** Makes and restores group states. Every replica of a group must use the same types and forgetting time. */
 public final class GroupStates implements GroupState.Factory {
@@ -9,23 +11,35 @@ public final class GroupStates implements GroupState.Factory {
 
     private final List<ObjectType> types;
     private final long forgetAfterMillis;
+    private final Programs programs;
 
     /** Makes states that keep an idle generated client for {@code forgetAfterMillis} of group and cluster time. */
     public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
+        this(types, forgetAfterMillis, _ -> Program.failing("this node cannot load jars"));
+    }
+
+    /** Makes states for one node, which also run the jars that are deployed. */
+    public GroupStates(List<ObjectType> types, long forgetAfterMillis, Function<byte[], Program> jarLoader) {
         if (forgetAfterMillis <= 0 || forgetAfterMillis > Clocks.MAX_MILLIS) {
             throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
         }
         this.types = List.copyOf(types);
         this.forgetAfterMillis = forgetAfterMillis;
+        programs = new Programs(jarLoader);
     }
 
     @Override
     public GroupState empty(int start, int end) {
-        return new Group(start, end, new Types(types), new Namespaces(new Clocks(forgetAfterMillis)));
+        return new Group(start, end, new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)));
+    }
+
+    @Override
+    public List<Objection> takeObjections() {
+        return programs.takeObjections();
     }
 
     @Override
     public GroupState.Restorer restorer() {
-        return new ImageRestorer(new Types(types), new Namespaces(new Clocks(forgetAfterMillis)));
+        return new ImageRestorer(new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)));
     }
 }

@@ -36,6 +36,9 @@ final class ImageFormat {
 
     static final int END = 8;
 
+    /** Straight after the header: a deployed type's name, version, jar, methods and what it is fenced for. */
+    static final int TYPE = 9;
+
     private ImageFormat() {}
 
     static long readNumber(ByteReader in) {

@@ -60,6 +60,7 @@ final class ImageRestorer implements GroupState.Restorer {
         while (in.hasMore()) {
             require(!ended, "it goes on after its end");
             switch (in.u8()) {
+                case ImageFormat.TYPE -> types.deployments.install(OwnType.read(in));
                 case ImageFormat.OBJECT -> readObject(in);
                 case ImageFormat.PART -> readPart(in);
                 case ImageFormat.TIMER -> readTimer(in);

@@ -2,6 +2,8 @@ package io.muster.state;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.protocol.ByteWriter;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers a group's images, and saves an item for the open one just before the item first changes. */
@@ -9,9 +11,9 @@ final class Images {
     private int latest;
     private @Nullable OpenImage open;
 
-    OpenImage open(int start, int end, Namespaces namespaces) {
+    OpenImage open(int start, int end, Namespaces namespaces, Consumer<ByteWriter> firstEntries) {
         invariant(open == null, "one image is open at a time");
-        open = new OpenImage(++latest, start, end, namespaces);
+        open = new OpenImage(++latest, start, end, namespaces, firstEntries);
         return open;
     }
 

@@ -1,5 +1,6 @@
 package io.muster.state;
 
+import io.muster.objects.Context;
 import io.muster.objects.Invocation;
 import io.muster.objects.Refusal;
 import io.muster.protocol.ByteReader;
@@ -9,6 +10,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,15 @@ final class ObjectHost implements Invocation {
             in.room.remove(alarm);
             runTimer(target);
         }
+        applyTimer();
+        in.objects.reweigh(key, target);
+    }
+
+    /** Changes an object outside any call. */
+    void change(Namespace in, long targetKey, StoredObject target, Replies to, Consumer<Context> change) {
+        enter(in, targetKey, target, to);
+        parkedAs = NOT_PARKED;
+        change.accept(this);
         applyTimer();
         in.objects.reweigh(key, target);
     }

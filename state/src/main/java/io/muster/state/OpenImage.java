@@ -5,6 +5,7 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +33,12 @@ final class OpenImage implements GroupState.Image {
     private boolean written;
     private boolean closed;
 
-    OpenImage(int number, int start, int end, Namespaces namespaces) {
+    OpenImage(int number, int start, int end, Namespaces namespaces, Consumer<ByteWriter> firstEntries) {
         this.number = number;
         images = namespaces.images;
         beginChunk();
         namespaces.write(out.u8(ImageFormat.HEADER).varint(start).varint(end));
+        firstEntries.accept(out);
         digest = Hashes.of(out.array(), 0, out.size());
         for (Namespace space : namespaces.all()) {
             tables.add(new Table(space.generation, space.objects));

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       count}) and {@code end}.
  * </ul>
  */
-record RangeMethods(Namespaces spaces, int slot, int end) {
+record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others) {
     private static final byte[] TYPE = Operation.RANGE_TYPE.getBytes(UTF_8);
     private static final int MAX_LISTED = 1000;
 
@@ -55,7 +55,7 @@ record RangeMethods(Namespaces spaces, int slot, int end) {
                 case "seal", "drop" -> retire(method, lastNumber(in), logged);
                 case "list" -> list(number(in), cursor(in), lastNumber(in));
                 case "waiting" -> waiting();
-                default -> Status.NO_SUCH_METHOD.result("type '$range' has no method '" + method + "'");
+                default -> others.run(call);
             };
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());

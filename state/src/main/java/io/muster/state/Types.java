@@ -9,6 +9,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The types that one group knows. It finds a type and a method from a call's bytes without making a string. */
@@ -37,14 +38,26 @@ final class Types {
         }
     }
 
-    private final Known[] known;
+    final Programs programs;
+    final Deployments deployments = new Deployments(this);
+    private Known[] known;
 
-    Types(List<ObjectType> types) {
+    Types(List<ObjectType> types, Programs programs) {
+        this.programs = programs;
         known = types.stream().map(Known::new).toArray(Known[]::new);
     }
 
     Types copy() {
-        return new Types(Arrays.stream(known).map(each -> each.type).toList());
+        Types copy = new Types(Arrays.stream(known).map(each -> each.type).toList(), programs);
+        deployments.all().forEach(copy.deployments::install);
+        return copy;
+    }
+
+    /** Adds a type after the built-in ones, in place of any of the same name. */
+    void put(ObjectType type) {
+        Stream<Known> others =
+                Arrays.stream(known).filter(each -> !each.type.name().equals(type.name()));
+        known = Stream.concat(others, Stream.of(new Known(type))).toArray(Known[]::new);
     }
 
     @Nullable

@@ -15,6 +15,9 @@ final class Commands {
     /** Every replica takes its digest here. */
     static final int AUDIT = CALLS + 2;
 
+    /** How calls of deployed types ended, as the primary ran them. */
+    static final int ROUNDS = CALLS + 3;
+
     private Commands() {}
 
     static byte[] calls(long elapsedMillis, long clusterTime, boolean full, ByteWriter envelopes) {
@@ -30,6 +33,10 @@ final class Commands {
 
     static byte[] split(int slot) {
         return new ByteWriter().u8(SPLIT).varint(slot).toArray();
+    }
+
+    static byte[] rounds(byte[] rounds) {
+        return new ByteWriter(1 + rounds.length).u8(ROUNDS).raw(rounds).toArray();
     }
 
     static byte[] audit() {

@@ -185,6 +185,7 @@ public final class Group {
             callsServed += primary.serveReads(state(), groups.runs);
             primary.propose();
         }
+        proposeRounds();
         replica.flush();
         replica.log().trimThrough(Math.min(appliedIndex, replica.trimIndex()));
         return appliedIndex < replica.commit();
@@ -202,6 +203,8 @@ public final class Group {
             switch (entry.kind()) {
                 case Commands.CALLS -> applyCalls(entry.body());
                 case Commands.SPLIT -> applySplit(entry.body().natural());
+                case Commands.ROUNDS ->
+                    state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
                 case Commands.AUDIT -> groups.snapshots.audit(this);
                 default ->
                     invariant(
@@ -253,6 +256,16 @@ public final class Group {
         savedIndex = index;
         if (host.base() != GroupRecord.Base.SNAPSHOT) {
             host.saveBase(GroupRecord.Base.SNAPSHOT, replica.hardState());
+        }
+    }
+
+    private void proposeRounds() {
+        Leader leader = replica.leader();
+        if (state != null && (leader == null || leader.acceptsProposals())) {
+            byte[] rounds = state.proposeRounds(leader == null ? 0 : replica.term());
+            if (leader != null && rounds != null) {
+                leader.propose(Commands.rounds(rounds));
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a relay passes a call on. What it lets through can be parsed by every replica. */
@@ -15,6 +16,7 @@ final class Admission {
     private static final byte[] NAMESPACES_TYPE = "$namespaces".getBytes(StandardCharsets.UTF_8);
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
+    private static final List<String> OPERATORS_RANGE_METHODS = List.of("deploy");
     static final byte[] BUSY = Status.NOT_SENT.result("the node has too many calls under way");
 
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
@@ -62,7 +64,8 @@ final class Admission {
 
     private static boolean isPublic(CallView call) {
         if (call.type().is(RANGE_TYPE)) {
-            return call.isRead();
+            return call.isRead()
+                    || OPERATORS_RANGE_METHODS.contains(call.method().toString());
         }
         return call.namespace() == CallHeader.DEFAULT_NAMESPACE
                 && SystemTypes.isPublic(call.name().toString(), call.method().toString());

@@ -1,0 +1,30 @@
+package io.muster.cli;
+
+import io.muster.client.Muster;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "types", description = "Lists the object types that have been deployed.")
+final class TypesCommand implements Runnable {
+    @Option(names = "--json", description = "Prints one JSON object.")
+    private boolean json;
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public void run() {
+        try (Muster muster = cluster.client().connect()) {
+            List<DeployedType> types = DeployedType.in(new Ranges(muster).read(0, Slots.COUNT, "types"));
+            if (json) {
+                System.out.println(Json.line(Map.of("types", types)));
+            } else {
+                types.forEach(type -> System.out.println(type.line()));
+            }
+        }
+    }
+}

@@ -1,0 +1,233 @@
+package io.muster.client.types;
+
+import io.muster.protocol.Limits;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.SparseLongs;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one declared Java type into the protocol's values and back. Both ways throw {@link IllegalArgumentException}
+ * for what doesn't fit. Internal: proxies and nodes share it.
+ */
+public final class Conversion {
+    private static final Set<Class<?>> AS_THEY_ARE = Set.of(
+            Object.class,
+            Boolean.class,
+            Long.class,
+            String.class,
+            byte[].class,
+            long[].class,
+            SparseLongs.class,
+            SparseDoubles.class);
+
+    private final Class<?> declared;
+    private final Function<Object, Object> encode;
+    private final Function<Object, Object> decode;
+
+    private Conversion(Class<?> declared, Function<Object, Object> encode, Function<Object, Object> decode) {
+        this.declared = declared;
+        this.encode = encode;
+        this.decode = decode;
+    }
+
+    public static Conversion of(Type type) {
+        return of(type, 0);
+    }
+
+    public @Nullable Object toValue(@Nullable Object object) {
+        return object == null ? null : encode.apply(object);
+    }
+
+    public @Nullable Object fromValue(@Nullable Object value) {
+        if (value == null && declared.isPrimitive() && declared != void.class) {
+            throw new IllegalArgumentException("expected " + declared + ", not null");
+        }
+        return value == null ? null : decode.apply(value);
+    }
+
+    private static Conversion of(Type type, int depth) {
+        if (depth > Limits.MAX_NESTING) {
+            throw new IllegalArgumentException(type.getTypeName() + " contains itself, or is nested too deep");
+        }
+        if (type instanceof ParameterizedType generic) {
+            Class<?> raw = (Class<?>) generic.getRawType();
+            Type[] parameters = generic.getActualTypeArguments();
+            if (parameters.length == 1) {
+                return ofCollection(raw, of(parameters[0], depth + 1));
+            }
+            if (raw.isAssignableFrom(TreeMap.class)) {
+                return ofMap(raw, parameters[0], of(parameters[1], depth + 1));
+            }
+        } else if (type instanceof Class<?> plain) {
+            return plain.isRecord() ? ofRecord(plain, depth) : ofSimple(plain);
+        }
+        throw unsupported(type);
+    }
+
+    private static Conversion ofSimple(Class<?> type) {
+        Class<?> boxed = MethodType.methodType(type).wrap().returnType();
+        Function<Object, Object> decode;
+        if (AS_THEY_ARE.contains(boxed) || boxed == Void.class) {
+            decode = value -> expect(boxed, value);
+        } else if (boxed == Integer.class) {
+            decode = value -> narrow(expect(Long.class, value));
+        } else if (boxed == Double.class) {
+            decode = value -> expect(Number.class, value).doubleValue();
+        } else if (type == double[].class) {
+            decode = value -> value instanceof long[] longs
+                    ? Arrays.stream(longs).asDoubleStream().toArray()
+                    : expect(type, value);
+        } else if (type.isEnum()) {
+            return new Conversion(type, constant -> ((Enum<?>) constant).name(), name -> constant(type, name));
+        } else {
+            throw unsupported(type);
+        }
+        return new Conversion(type, Function.identity(), decode);
+    }
+
+    private static Conversion ofCollection(Class<?> type, Conversion element) {
+        Supplier<Collection<@Nullable Object>> empty = Stream.<Supplier<Collection<@Nullable Object>>>of(
+                        ArrayList::new, LinkedHashSet::new, ArrayDeque::new)
+                .filter(maker -> Collection.class.isAssignableFrom(type) && type.isInstance(maker.get()))
+                .findFirst()
+                .orElseThrow(() -> unsupported(type));
+        return new Conversion(
+                type,
+                items -> ((Collection<?>) items).stream().map(element::toValue).toList(),
+                value -> elements(value).map(element::fromValue).collect(Collectors.toCollection(empty)));
+    }
+
+    /** The command line and Python send a list of numbers as a vector. */
+    private static Stream<?> elements(Object value) {
+        if (value instanceof long[] longs) {
+            return Arrays.stream(longs).boxed();
+        }
+        return value instanceof double[] doubles
+                ? Arrays.stream(doubles).boxed()
+                : ((List<?>) expect(List.class, value)).stream();
+    }
+
+    private static Conversion ofMap(Class<?> type, Type keys, Conversion values) {
+        Function<String, Object> parse;
+        if (keys == String.class) {
+            parse = text -> text;
+        } else if (keys == Long.class) {
+            parse = Long::valueOf;
+        } else if (keys == Integer.class) {
+            parse = Integer::valueOf;
+        } else {
+            throw new IllegalArgumentException(
+                    "a map's keys must be String, Long or Integer, not " + keys.getTypeName());
+        }
+        return new Conversion(
+                type,
+                map -> convert((Map<?, ?>) map, Object::toString, values::toValue),
+                value -> convert(expect(Map.class, value), key -> parse.apply((String) key), values::fromValue));
+    }
+
+    private static Map<Object, @Nullable Object> convert(
+            Map<?, ?> map, Function<Object, Object> key, Function<Object, @Nullable Object> value) {
+        Map<Object, @Nullable Object> converted = new TreeMap<>();
+        map.forEach((oldKey, oldValue) -> converted.put(key.apply(oldKey), value.apply(oldValue)));
+        return converted;
+    }
+
+    private static Conversion ofRecord(Class<?> type, int depth) {
+        RecordComponent[] components = type.getRecordComponents();
+        Conversion[] conversions = new Conversion[components.length];
+        Method[] accessors = new Method[components.length];
+        for (int i = 0; i < components.length; i++) {
+            conversions[i] = of(components[i].getGenericType(), depth + 1);
+            accessors[i] = components[i].getAccessor();
+            accessors[i].setAccessible(true);
+        }
+        Class<?>[] parameters =
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(parameters));
+        constructor.setAccessible(true);
+        Function<Object, Object> encode = record -> reflect(() -> {
+            Map<String, @Nullable Object> map = new TreeMap<>();
+            for (int i = 0; i < components.length; i++) {
+                map.put(components[i].getName(), conversions[i].toValue(accessors[i].invoke(record)));
+            }
+            return map;
+        });
+        return new Conversion(type, encode, value -> {
+            Map<?, ?> map = expect(Map.class, value);
+            @Nullable Object[] arguments = new Object[components.length];
+            for (int i = 0; i < components.length; i++) {
+                arguments[i] = conversions[i].fromValue(map.get(components[i].getName()), components[i].getName());
+            }
+            return reflect(() -> constructor.newInstance(arguments));
+        });
+    }
+
+    /** As {@link #fromValue(Object)}, saying where a value that doesn't fit was. */
+    public @Nullable Object fromValue(@Nullable Object value, String place) {
+        try {
+            return fromValue(value);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(place + ": " + e.getMessage(), e);
+        }
+    }
+
+    private interface Reflective<T> {
+        T get() throws ReflectiveOperationException;
+    }
+
+    private static <T> T reflect(Reflective<T> action) {
+        try {
+            return action.get();
+        } catch (ReflectiveOperationException e) {
+            Throwable cause = e instanceof InvocationTargetException ? e.getCause() : e;
+            throw new IllegalArgumentException(String.valueOf(cause), e);
+        }
+    }
+
+    private static Object constant(Class<?> type, Object name) {
+        return Arrays.stream(type.getEnumConstants())
+                .filter(constant -> ((Enum<?>) constant).name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("expected one of " + Arrays.toString(type.getEnumConstants())));
+    }
+
+    private static int narrow(long value) {
+        if (value != (int) value) {
+            throw new IllegalArgumentException(value + " does not fit an int");
+        }
+        return (int) value;
+    }
+
+    private static <T> T expect(Class<T> type, Object value) {
+        if (!type.isInstance(value)) {
+            throw new IllegalArgumentException("expected " + type.getSimpleName() + ", not "
+                    + value.getClass().getSimpleName());
+        }
+        return type.cast(value);
+    }
+
+    private static IllegalArgumentException unsupported(Type type) {
+        return new IllegalArgumentException(type.getTypeName() + " cannot be stored or sent");
+    }
+}

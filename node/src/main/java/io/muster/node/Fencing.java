@@ -1,0 +1,55 @@
+package io.muster.node;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.GroupState;
+import io.muster.state.Objection;
+import io.muster.state.Slots;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Has every group fence off a deployed type that this node has found not to be deterministic. */
+final class Fencing {
+    private static final Logger LOG = LoggerFactory.getLogger(Fencing.class);
+
+    private final GroupState.Factory states;
+    private final SystemCalls calls;
+    private final Set<Objection> underWay = new HashSet<>();
+
+    Fencing(GroupState.Factory states, SystemCalls calls) {
+        this.states = states;
+        this.calls = calls;
+    }
+
+    void tick() {
+        for (Objection objection : states.takeObjections()) {
+            if (underWay.add(objection)) {
+                LOG.warn("Fencing off a type that is not deterministic: {}", objection);
+                fenceFrom(0, objection);
+            }
+        }
+    }
+
+    private void fenceFrom(long slot, Objection objection) {
+        if (slot >= Slots.COUNT) {
+            underWay.remove(objection);
+            return;
+        }
+        List<?> arguments = List.of(objection.type(), objection.version(), objection.method());
+        calls.call(Operation.RANGE_TYPE, Long.toString(slot), "$fence", arguments, true, result -> {
+            ByteReader in = new ByteReader(result);
+            boolean done = Status.of(in.u8()) == Status.OK;
+            fenceFrom(
+                    done && Values.read(in) instanceof Map<?, ?> group && group.get("end") instanceof Long end
+                            ? end
+                            : slot,
+                    objection);
+        });
+    }
+}

@@ -1,0 +1,226 @@
+package io.muster.state;
+
+import io.muster.objects.Context;
+import io.muster.objects.DeclaredType;
+import io.muster.objects.Invocation;
+import io.muster.objects.LiveObject;
+import io.muster.objects.ObjectType;
+import io.muster.objects.Program;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object of a deployed type: its fields as bytes, and the calls that have yet to end. It runs no deployed code. Every
+ * call waits here until a {@link Round} in the log says how it ended.
+ */
+final class OwnObject implements LiveObject {
+    private static final long MAX_QUEUED_BYTES = 256 << 20;
+    private static final int BYTES_PER_CALL = 200;
+    private static final int PART_BYTES = 256 << 10;
+    private static final int HEAD = 0;
+    private static final int CALL = 1;
+
+    private record Queued(long number, Bytes request, boolean overdue) {}
+
+    private final String typeName;
+    private byte[] state = Program.BLANK;
+    /** How many rounds have been applied. */
+    private long revision;
+    /** The calls up to this number have been tried on this state, by the code with this stamp, and must wait. */
+    private long triedThrough = -1;
+
+    private long triedWith;
+    private @Nullable Calls calls;
+
+    /** Apart, because most objects have none. */
+    private static final class Calls {
+        final TreeMap<Long, Bytes> requests = new TreeMap<>();
+        final Map<Bytes, NavigableSet<Long>> alike = new HashMap<>();
+        /** Those whose wait limit passed before they were tried. */
+        final NavigableSet<Long> overdue = new TreeSet<>();
+
+        long bytes;
+    }
+
+    OwnObject(String typeName) {
+        this.typeName = typeName;
+    }
+
+    @Override
+    public ObjectType type() {
+        return new DeclaredType(typeName, () -> new OwnObject(typeName), Map.of());
+    }
+
+    String typeName() {
+        return typeName;
+    }
+
+    byte[] state() {
+        return state;
+    }
+
+    long revision() {
+        return revision;
+    }
+
+    boolean isBlank() {
+        return state.length == 0 && calls == null;
+    }
+
+    long triedThrough(OwnType code) {
+        return triedWith == code.stamp() ? triedThrough : -1;
+    }
+
+    long lastCall() {
+        return calls == null ? -1 : calls.requests.lastKey();
+    }
+
+    /** The calls' numbers, in sets that have the same method and arguments. */
+    Collection<NavigableSet<Long>> alikeCalls() {
+        return calls == null ? List.of() : calls.alike.values();
+    }
+
+    boolean has(long number) {
+        return calls != null && calls.requests.containsKey(number);
+    }
+
+    /** A call's method as text, and then its arguments. */
+    ByteReader request(long number) {
+        return new ByteReader(
+                Objects.requireNonNull(calls().requests.get(number)).array());
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        ByteReader arguments = call.arguments();
+        if (calls != null && calls.bytes + arguments.remaining() > MAX_QUEUED_BYTES) {
+            throw new Refusal(
+                    Status.TOO_LARGE, "the calls that wait on this object take " + MAX_QUEUED_BYTES + " bytes");
+        }
+        ByteWriter request = new ByteWriter().text(call.method());
+        add(
+                call.park(),
+                request.raw(arguments.array(), arguments.position(), arguments.remaining())
+                        .toArray());
+    }
+
+    /** A wait limit ends only a call that is known to wait. */
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        if (waiter > triedThrough) {
+            calls().overdue.add(waiter);
+            return false;
+        }
+        remove(waiter);
+        return true;
+    }
+
+    void apply(Round round, Context context) {
+        revision++;
+        state = Objects.requireNonNullElse(round.state(), state);
+        triedThrough = round.triedThrough();
+        triedWith = round.stamp();
+        round.endings().forEach(ending -> end(ending.call(), ending.result(), context));
+        while (calls != null && !calls.overdue.isEmpty() && calls.overdue.first() <= triedThrough) {
+            end(calls.overdue.first(), Status.WAIT_LIMIT.result("the wait limit passed"), context);
+        }
+    }
+
+    void forgetCalls() {
+        calls = null;
+    }
+
+    @Override
+    public Saved save() {
+        byte[] head = new ByteWriter()
+                .u8(HEAD)
+                .blob(state)
+                .varint(revision)
+                .signed(triedThrough)
+                .i64(triedWith)
+                .toArray();
+        Deque<Queued> queued = new ArrayDeque<>(0);
+        if (calls != null) {
+            calls.requests.forEach((number, request) ->
+                    queued.add(new Queued(number, request, calls().overdue.contains(number))));
+        }
+        int total = queued.size();
+        return out -> {
+            if (queued.size() == total) {
+                out.raw(head);
+            }
+            for (int end = out.size() + PART_BYTES; !queued.isEmpty() && out.size() < end; ) {
+                Queued call = queued.remove();
+                out.u8(CALL).varint(call.number).blob(call.request.array()).bool(call.overdue);
+            }
+            return !queued.isEmpty();
+        };
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        while (part.hasMore()) {
+            if (part.upTo(CALL) == HEAD) {
+                state = part.blob();
+                revision = part.varint();
+                triedThrough = part.signed();
+                triedWith = part.i64();
+            } else {
+                long number = part.varint();
+                add(number, part.blob());
+                if (part.bool()) {
+                    calls().overdue.add(number);
+                }
+            }
+        }
+    }
+
+    @Override
+    public long bytes() {
+        return 64 + state.length + (calls == null ? 0 : calls.bytes);
+    }
+
+    private void end(long number, byte[] result, Context context) {
+        remove(number);
+        context.wake(number, result);
+    }
+
+    private void add(long number, byte[] bytes) {
+        if (calls == null) {
+            calls = new Calls();
+        }
+        Bytes request = new Bytes(bytes);
+        calls.requests.put(number, request);
+        calls.alike.computeIfAbsent(request, _ -> new TreeSet<>()).add(number);
+        calls.bytes += BYTES_PER_CALL + bytes.length;
+    }
+
+    private void remove(long number) {
+        Calls all = calls();
+        Bytes request = Objects.requireNonNull(all.requests.remove(number));
+        all.alike.computeIfPresent(
+                request, (_, numbers) -> numbers.remove(number) && numbers.isEmpty() ? null : numbers);
+        all.overdue.remove(number);
+        all.bytes -= BYTES_PER_CALL + request.array().length;
+        if (all.requests.isEmpty()) {
+            calls = null;
+        }
+    }
+
+    private Calls calls() {
+        return Objects.requireNonNull(calls);
+    }
+}

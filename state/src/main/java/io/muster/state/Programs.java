@@ -1,0 +1,41 @@
+package io.muster.state;
+
+import io.muster.objects.Program;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** The deployed code that one node has loaded, and what it has found wrong with it. None of this is replicated. */
+final class Programs {
+    private static final int MAX_LOADED = 2 * Deployments.MAX_TYPES;
+
+    private final Function<byte[], Program> loader;
+    private final LinkedHashMap<Long, Program> byHash = new LinkedHashMap<>(16, 0.75f, true);
+    private final Map<String, Objection> objections = new TreeMap<>();
+
+    Programs(Function<byte[], Program> loader) {
+        this.loader = loader;
+    }
+
+    Program of(OwnType type) {
+        if (type.isFenced()) {
+            return Program.failing(type.whyFenced());
+        }
+        if (byHash.size() > MAX_LOADED) {
+            byHash.pollFirstEntry();
+        }
+        return byHash.computeIfAbsent(type.hash(), _ -> loader.apply(type.jar()));
+    }
+
+    void object(Objection objection) {
+        objections.put(objection.type(), objection);
+    }
+
+    List<Objection> takeObjections() {
+        List<Objection> taken = List.copyOf(objections.values());
+        objections.clear();
+        return taken;
+    }
+}

@@ -1,0 +1,148 @@
+package io.muster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.Program;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Deployed types in one group, with a program that stands in for a jar. */
+class OwnTypesTest {
+    private static final Map<String, ?> METHODS =
+            Map.of("pot", Map.of("add", "changes", "dice", "changes", "take", "waits", "get", "reads"));
+
+    private long rolls;
+    private final GroupStates states = new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, jar -> this::run);
+    private Replica primary = new Replica(states.empty(0, Slots.COUNT));
+
+    private Program.Run run(String type, byte[] state, String method, ByteReader arguments) {
+        long held = state.length == 0 ? 0 : new ByteReader(state).signed();
+        long after = switch (method) {
+            case "add" -> held + (Long) Values.read(arguments);
+            case "take" -> held - 1;
+            case "dice" -> ++rolls;
+            default -> held;
+        };
+        byte[] next = after == held || after < 0
+                ? state
+                : new ByteWriter().signed(after).toArray();
+        return new Program.Run(after < 0 ? null : Values.result(after), next, true, 0);
+    }
+
+    private Object range(String method, Object... arguments) {
+        return primary.call(Caller.logged().call("$range", "0", method, arguments));
+    }
+
+    private void deploy(long version) {
+        assertThat(range("deploy", version, new byte[] {1}, METHODS)).isInstanceOf(Map.class);
+    }
+
+    private void settle(long term) {
+        for (byte[] rounds; (rounds = primary.state.proposeRounds(term)) != null; ) {
+            primary.state.applyRounds(new ByteReader(rounds), primary.inbox);
+        }
+    }
+
+    private Object call(CallView call) {
+        long tag = primary.send(call);
+        settle(1);
+        return primary.answer(tag);
+    }
+
+    private Object held() {
+        return primary.call(Caller.reader().call("pot", "p", "get"));
+    }
+
+    @Test
+    void aRoundThatTwoPrimariesLogRunsOnce() {
+        deploy(1);
+        CallView add = Caller.named("ada", 1).call("pot", "p", "add", 5);
+        primary.send(add);
+        byte[] first = primary.state.proposeRounds(1);
+        byte[] second = primary.state.proposeRounds(2);
+        primary.state.applyRounds(new ByteReader(first), primary.inbox);
+        primary.state.applyRounds(new ByteReader(second), primary.inbox);
+        assertThat(call(add)).isEqualTo(5L);
+        assertThat(held()).isEqualTo(5L);
+    }
+
+    @Test
+    void typesAndQueuedCallsSurviveAnImageAndASplit() {
+        deploy(1);
+        String name = Replica.nameIn(true, "p");
+        CallView take = Caller.named("ada", 1).call("pot", name, "take");
+        call(take);
+        primary.send(Caller.named("bob", 1).call("pot", name, "add", 3));
+        GroupState.Restorer restorer = states.restorer();
+        Replica.drain(primary.state.freeze()).forEach(restorer::add);
+        GroupState copy = restorer.finish();
+        assertThat(Replica.digestOf(copy)).isEqualTo(primary.digest());
+        primary = new Replica(copy.splitOff(Slots.COUNT / 2));
+        assertThat(call(take)).isEqualTo(2L);
+    }
+
+    @Test
+    void aWaitLimitEndsOnlyACallThatHasToWait() {
+        deploy(1);
+        assertThat(call(Caller.generated(1, 1).limit(0).call("pot", "p", "take")))
+                .isEqualTo(Status.WAIT_LIMIT);
+        assertThat(primary.state.objectCount()).isZero();
+        assertThat(call(Caller.generated(1, 2).limit(0).call("pot", "p", "add", 1)))
+                .isEqualTo(1L);
+    }
+
+    @Test
+    void aWaiterThatWithdrawsBeforeItsRoundTakesNothing() {
+        deploy(1);
+        long taker = primary.send(Caller.generated(1, 1).limit(10).call("pot", "p", "take"));
+        settle(1);
+        primary.send(Caller.generated(2, 1).call("pot", "p", "add", 1));
+        byte[] stale = primary.state.proposeRounds(1);
+        primary.pass(10);
+        primary.state.applyRounds(new ByteReader(stale), primary.inbox);
+        settle(1);
+        assertThat(primary.answer(taker)).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(held()).isEqualTo(1L);
+    }
+
+    @Test
+    void aFenceEndsWaitsAndLastsUntilTheNextVersion() {
+        deploy(1);
+        long waiter = primary.send(Caller.generated(2, 1).call("pot", "other", "take"));
+        assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
+        assertThat(states.takeObjections()).containsExactly(new Objection("pot", 1, "dice"));
+        range("$fence", "pot", 1, "dice");
+        deploy(1);
+        assertThat(call(Caller.generated(1, 2).call("pot", "p", "add", 1))).isEqualTo(Status.FAILED);
+        assertThat(primary.answer(waiter)).isEqualTo(Status.FAILED);
+        deploy(2);
+        range("$fence", "pot", 1, "dice");
+        assertThat(held()).isEqualTo(1L);
+    }
+
+    @Test
+    void d9_replicasAgreeWhateverTheCodeDoes() {
+        Replica backup = new Replica(states.empty(0, Slots.COUNT));
+        deploy(1);
+        backup.send(Caller.logged().call("$range", "0", "deploy", 1, new byte[] {1}, METHODS));
+        CallView dice = Caller.named("ada", 1).call("pot", "p", "dice");
+        List.of(primary, backup).forEach(replica -> replica.send(dice));
+        byte[] rounds = primary.state.proposeRounds(1);
+        List.of(primary, backup).forEach(replica -> replica.state.applyRounds(new ByteReader(rounds), replica.inbox));
+        assertThat(rolls).isEqualTo(3);
+        assertThat(backup.call(dice)).isEqualTo(1L);
+        assertThat(backup.digest()).isEqualTo(primary.digest());
+    }
+
+    @Test
+    void aBuiltInTypeCannotBeReplaced() {
+        assertThat(range("deploy", 1, new byte[0], Map.of("counter", Map.of()))).isEqualTo(Status.BAD_ARGUMENT);
+    }
+}

@@ -1,0 +1,86 @@
+package io.muster.types;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeTransform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/** Screens and meters the classes of a jar, and defines them in preference to the node's own. */
+final class JarLoader extends ClassLoader {
+    private static final int MAX_CLASS_BYTES = 8 << 20;
+    private static final String SUFFIX = ".class";
+    /** A jar built with its dependencies has the client inside, but must share the node's. */
+    private static final Pattern LEFT_OUT =
+            Pattern.compile("(META-INF|io/muster/(client|protocol))/.*|.*-info\\.class");
+
+    private final Map<String, byte[]> metered = new TreeMap<>();
+
+    JarLoader(byte[] jar) {
+        super(JarLoader.class.getClassLoader());
+        Map<String, byte[]> classes = unzip(jar);
+        ClassHierarchyResolver inJar = ClassHierarchyResolver.ofResourceParsing(type -> {
+            String descriptor = type.descriptorString();
+            byte[] bytes = classes.get(descriptor.substring(1, descriptor.length() - 1));
+            return bytes == null ? null : new ByteArrayInputStream(bytes);
+        });
+        ClassFile files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(
+                inJar.orElse(ClassHierarchyResolver.ofClassLoading(getParent()))));
+        ClassTransform metering = ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(Metering::new));
+        classes.forEach((name, bytes) -> {
+            ClassModel model = files.parse(bytes);
+            Screening.check(model, classes.keySet());
+            metered.put(name.replace('/', '.'), files.transformClass(model, metering));
+        });
+    }
+
+    /** Every class, initialised. */
+    List<Class<?>> loadAll() throws ClassNotFoundException {
+        List<Class<?>> all = new ArrayList<>();
+        for (String name : metered.keySet()) {
+            Meter.current().reset();
+            all.add(Class.forName(name, true, this));
+        }
+        return all;
+    }
+
+    @Override
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        byte[] bytes = metered.get(name);
+        if (bytes == null) {
+            return super.loadClass(name, resolve);
+        }
+        Class<?> loaded = findLoadedClass(name);
+        return loaded != null ? loaded : defineClass(name, bytes, 0, bytes.length);
+    }
+
+    private static Map<String, byte[]> unzip(byte[] jar) {
+        Map<String, byte[]> classes = new TreeMap<>();
+        int room = MAX_CLASS_BYTES;
+        try (ZipInputStream zip = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                String name = entry.getName();
+                if (name.endsWith(SUFFIX) && !LEFT_OUT.matcher(name).matches()) {
+                    byte[] bytes = zip.readNBytes(room + 1);
+                    room -= bytes.length;
+                    if (room < 0) {
+                        throw new IllegalArgumentException("its classes take more than " + MAX_CLASS_BYTES + " bytes");
+                    }
+                    classes.put(name.substring(0, name.length() - SUFFIX.length()), bytes);
+                }
+            }
+        } catch (IOException e) {
+            throw new IllegalArgumentException("it is damaged: " + e.getMessage(), e);
+        }
+        return classes;
+    }
+}

@@ -1,0 +1,65 @@
+package io.muster.types;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeTransform;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Rewrites one method to report its calls, loops and arrays to the {@link Meter}, and to use {@link StrictMath}. */
+final class Metering implements CodeTransform {
+    private static final ClassDesc METER = ClassDesc.of(Meter.class.getName());
+    private static final ClassDesc STRICT_MATH = ClassDesc.of(StrictMath.class.getName());
+    private static final MethodTypeDesc TAKES_DEPTH = MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_int);
+    /** Math may round these differently from one processor to another. */
+    private static final Set<String> INEXACT = Set.of(
+            "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "exp", "expm1", "log",
+            "log10", "log1p", "pow", "cbrt", "hypot");
+
+    private final Set<Label> passed = new HashSet<>();
+    private int meter;
+    private int depth;
+
+    @Override
+    public void atStart(CodeBuilder code) {
+        meter = code.allocateLocal(TypeKind.REFERENCE);
+        depth = code.allocateLocal(TypeKind.INT);
+        code.invokestatic(METER, "current", MethodTypeDesc.of(METER)).dup().astore(meter);
+        code.invokevirtual(METER, "enter", MethodTypeDesc.of(ConstantDescs.CD_int))
+                .istore(depth);
+    }
+
+    @Override
+    public void accept(CodeBuilder code, CodeElement element) {
+        switch (element) {
+            case LabelTarget target -> passed.add(target.label());
+            case BranchInstruction jump when passed.contains(jump.target()) -> report(code, "step");
+            case ReturnInstruction _ -> report(code, "leave");
+            case NewPrimitiveArrayInstruction _, NewReferenceArrayInstruction _ ->
+                code.invokestatic(METER, "allocate", MethodTypeDesc.of(ConstantDescs.CD_int, ConstantDescs.CD_int));
+            case InvokeInstruction call
+            when call.owner().name().equalsString("java/lang/Math")
+                    && INEXACT.contains(call.name().stringValue()) -> {
+                code.invokestatic(STRICT_MATH, call.name().stringValue(), call.typeSymbol());
+                return;
+            }
+            default -> {}
+        }
+        code.with(element);
+    }
+
+    private void report(CodeBuilder code, String event) {
+        code.aload(meter).iload(depth).invokevirtual(METER, event, TAKES_DEPTH);
+    }
+}

@@ -1,0 +1,96 @@
+package io.muster.types;
+
+import io.muster.client.types.Contract;
+import io.muster.client.types.SharedType;
+import io.muster.objects.Program;
+import io.muster.protocol.ByteReader;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** A loaded jar of users' own types. One thread at a time may use it. */
+public final class TypeJar implements Program {
+    public static final int MAX_BYTES = 1 << 20;
+
+    private final Map<String, Implementation> types = new TreeMap<>();
+
+    /** Throws {@link IllegalArgumentException}, saying why, if the jar cannot be deployed. */
+    public TypeJar(byte[] jar) {
+        if (jar.length > MAX_BYTES) {
+            throw new IllegalArgumentException("it is over the limit of " + MAX_BYTES + " bytes");
+        }
+        try {
+            List<Class<?>> classes = new JarLoader(jar).loadAll();
+            for (Class<?> face : classes) {
+                if (face.isAnnotationPresent(SharedType.class)) {
+                    add(Contract.of(face), classes);
+                }
+            }
+        } catch (IllegalArgumentException e) {
+            throw e;
+        } catch (ReflectiveOperationException | RuntimeException | Error e) {
+            throw new IllegalArgumentException("it does not load: " + Objects.requireNonNullElse(e.getCause(), e), e);
+        }
+        if (types.isEmpty()) {
+            throw new IllegalArgumentException("it is not a jar with an interface marked @SharedType");
+        }
+    }
+
+    /** For a node, where a jar that does not load must fail its own calls and nothing else. */
+    public static Program load(byte[] jar) {
+        try {
+            return new TypeJar(jar);
+        } catch (IllegalArgumentException e) {
+            return Program.failing("the deployed jar cannot be used, as " + e.getMessage());
+        }
+    }
+
+    /** For each type, whether each method {@code reads}, {@code waits} or {@code changes}. */
+    public Map<String, Map<String, String>> methods() {
+        Map<String, Map<String, String>> all = new TreeMap<>();
+        types.forEach((name, type) -> {
+            Map<String, String> kinds = new TreeMap<>();
+            type.contract
+                    .methods()
+                    .forEach((method, signature) -> kinds.put(
+                            method, signature.readOnly() ? "reads" : signature.blocking() ? "waits" : "changes"));
+            all.put(name, kinds);
+        });
+        return all;
+    }
+
+    @Override
+    public Run run(String type, byte[] state, String method, ByteReader arguments) {
+        long start = System.nanoTime();
+        Meter meter = Meter.current();
+        meter.reset();
+        String trouble;
+        try {
+            Implementation.Outcome outcome =
+                    Objects.requireNonNull(types.get(type)).call(state, method, arguments);
+            trouble = meter.overrun();
+            if (trouble == null) {
+                return new Run(outcome.result(), outcome.state(), true, System.nanoTime() - start);
+            }
+        } catch (RuntimeException | Error e) {
+            trouble = Objects.requireNonNullElse(
+                    meter.overrun(), "threw " + e.getClass().getName());
+        }
+        return new Run(Implementation.failure(method, trouble), state, false, System.nanoTime() - start);
+    }
+
+    private void add(Contract contract, List<Class<?>> classes) throws ReflectiveOperationException {
+        List<Class<?>> found = classes.stream()
+                .filter(type -> contract.face().isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()))
+                .toList();
+        if (found.size() != 1) {
+            throw new IllegalArgumentException(
+                    "one class must implement " + contract.face().getName() + ", not " + found.size());
+        }
+        if (types.put(contract.name(), new Implementation(contract, found.getFirst())) != null) {
+            throw new IllegalArgumentException("two of its types are called " + contract.name());
+        }
+    }
+}
