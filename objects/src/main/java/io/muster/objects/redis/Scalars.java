@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ public final class Scalars {
     private static final int LONGEST_KEYWORD = 128;
     private static final int LONGEST_DECIMAL = 400;
     private static final int DECIMAL_PLACES = 17;
+    private static final int SCRATCH_CHARS = 4096;
 
     private Scalars() {}
 
@@ -27,11 +30,15 @@ public final class Scalars {
 
     /** Null unless the bytes are valid UTF-8. */
     public static @Nullable String text(byte[] bytes) {
-        try {
-            return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-        } catch (CharacterCodingException e) {
-            return null;
-        }
+        // Checked through a small buffer: decoding at once would take twice the bytes, even to fail at the first.
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length, SCRATCH_CHARS));
+        CoderResult result;
+        do {
+            result = decoder.decode(in, scratch.clear(), true);
+        } while (result.isOverflow());
+        return result.isError() ? null : new String(bytes, UTF_8);
     }
 
     public static long integer(byte[] bytes) {

@@ -1,0 +1,178 @@
+package io.muster.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.muster.cli.local.LocalCluster;
+import io.muster.client.Muster;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Needs curl and Chromium, which .ci/run installs. */
+@Timeout(180)
+class MonitoringIT {
+    private static final String MARKUP = "<img src=x>\u001b[2J";
+
+    @TempDir
+    static Path scratch;
+
+    private static LocalCluster cluster;
+    private static Muster muster;
+    private static Muster night;
+    private static Shell shell;
+    private static String http;
+
+    @BeforeAll
+    static void startClusterAndWaitAtBarriers() throws Exception {
+        cluster = LocalCluster.create(scratch.resolve("cluster"), 3);
+        shell = new Shell(scratch).with("MUSTER_CLUSTER", cluster.node(1).address());
+        http = cluster.view().map().member(0).http();
+        muster = cluster.client().connect();
+        night = cluster.client().namespace(muster.namespaces().create("night")).connect();
+        muster.awaitAsync("barrier", "epoch", "await", 4, 0, 0);
+        muster.awaitAsync("barrier", "epoch", "await", 4, 2, 0);
+        night.awaitAsync("barrier", MARKUP, "await", 3);
+        while (!overview().at("/barriers").findValuesAsText("arrived").equals(List.of("2", "1"))) {
+            Thread.sleep(100);
+        }
+    }
+
+    @AfterAll
+    static void deleteCluster() throws Exception {
+        muster.close();
+        night.close();
+        cluster.delete();
+    }
+
+    @Test
+    void theManualsExamplesRun() throws Exception {
+        Manual.checkSessions(
+                "monitoring.md",
+                Map.of("127.0.0.1:9400", http, "./muster", Manual.muster(cluster.node(1).address())));
+    }
+
+    @Test
+    void callsShowInTheMetricsAndOnThePage() throws Exception {
+        try (Muster here =
+                Muster.builder().addresses(cluster.node(0).address()).pinned().connect()) {
+            long before = metric("muster_calls_total{status=\"ok\"}");
+            long made = 0;
+            JsonNode view;
+            do {
+                IntStream.range(0, 1000)
+                        .mapToObj(_ -> here.callAsync("counter", "busy", "add", 1))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+                made += 1000;
+                view = overview();
+            } while (!view.at("/hottest/0/name").asText().equals("busy")
+                    || view.at("/history/0/median").isNull());
+
+            assertThat(view.at("/history/0/rate").asLong()).isPositive();
+            assertThat(metric("muster_calls_total{status=\"ok\"}") - before).isGreaterThanOrEqualTo(made);
+            assertThat(metric("muster_call_latency_seconds_count")).isBetween(1L, made / 4);
+        }
+    }
+
+    @Test
+    void aBrowserShowsNamesAsText() throws Exception {
+        String page = Manual.run(
+                "chromium",
+                "--headless",
+                "--no-sandbox",
+                "--disable-background-networking",
+                "--user-data-dir=" + scratch.resolve("browser"),
+                "--virtual-time-budget=1500",
+                "--dump-dom",
+                "http://" + http + "/");
+
+        assertThat(page)
+                .contains("<bdi>epoch</bdi>", "2 of 4", "<bdi>1</bdi>, <bdi>3</bdi>", "&lt;img src=x&gt;", "3 of 3")
+                .doesNotContain("<img");
+    }
+
+    @Test
+    void thePageShowsANodeThatIsDown() throws Exception {
+        cluster.node(2).kill();
+        try {
+            JsonNode view;
+            do {
+                view = overview();
+            } while (!view.at("/nodes/2/state").asText().equals("down"));
+            assertThat(view.get("problems")).isNotEmpty();
+            assertThat(view.at("/nodes/1/state").asText()).isEqualTo("up");
+        } finally {
+            cluster.startAll();
+            cluster.awaitHealthy();
+        }
+    }
+
+    @Test
+    void everyObjectIsListedOnce() throws Exception {
+        try (Muster many =
+                cluster.client().namespace(muster.namespaces().create("many")).connect()) {
+            IntStream.range(0, 3000)
+                    .mapToObj(i -> many.callAsync("counter", i % 2 == 0 ? "{one}" + i : "n" + i, "add", 1))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(shell.run("objects --namespace many").succeeds().lines())
+                .hasSize(3000)
+                .doesNotHaveDuplicates();
+        assertThat(shell.run("objects --namespace night").succeeds()).endsWith("\t<img src=x>?[2J");
+        assertThat(shell.run("barriers").succeeds()).endsWith("in night: round 0, 1 of 3 arrived; missing: 2 not named");
+        shell.run("objects --namespace day").fails(1, "no namespace");
+    }
+
+    @Test
+    void nothingElseIsServedAndAPortThatWasAskedForMustBeFree() throws Exception {
+        assertThat(send("GET", "/../pom.xml").statusCode()).isEqualTo(404);
+        assertThat(send("POST", "/").statusCode()).isEqualTo(405);
+        shell.run(
+                        "node --data",
+                        scratch.resolve("other"),
+                        "--listen",
+                        "127.0.0.1:" + LocalCluster.freePorts(),
+                        "--http-port",
+                        Address.parse(http).port())
+                .fails(1, "cannot listen on " + http);
+    }
+
+    private static long metric(String series) throws IOException, InterruptedException {
+        return send("GET", "/metrics")
+                .body()
+                .lines()
+                .filter(line -> line.startsWith(series + " "))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(series.length())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static JsonNode overview() throws IOException, InterruptedException {
+        return Json.MAPPER.readTree(send("GET", "/status.json").body());
+    }
+
+    private static HttpResponse<String> send(String method, String path) throws IOException, InterruptedException {
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                    HttpRequest.newBuilder(URI.create("http://" + http + path))
+                            .method(method, HttpRequest.BodyPublishers.noBody())
+                            .build(),
+                    HttpResponse.BodyHandlers.ofString());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+"""Uses the Redis port through redis-py. RedisPortIT runs it as: redis_checks.py CHECK PORT."""
+
+import random
+import subprocess
+import sys
+import tempfile
+import time
+from decimal import Decimal
+
+import redis
+
+KEYS = [b"{t}a", b"{t}b", b"{t}\xff\r\n", b"{t}d"]
+FIELDS = ["f", "", "é", "7"]
+NUMBERS = ["0", "5", "-7", "007", "-0", "1.5", "-0.25", "x", ""]
+VALUES = [*NUMBERS, str(2**63 - 1), str(-(2**63)), str(2**63), b"\x00\xff\r\n", "é" * 9000]
+FORMS = """GET k, MGET k k, STRLEN k, SET k v, SET k v o, SET k v o o, SETNX k v, MSET k v k v, MSETNX k v k v,
+    GETSET k v, GETDEL k, INCR k, INCRBY k v, DECR k, DECRBY k v, INCRBYFLOAT k n, DEL k, DEL k k, UNLINK k,
+    EXISTS k k, TYPE k, TTL k, PTTL k, HGET k f, HMGET k f f, HEXISTS k f, HSTRLEN k f, HLEN k, HGETALL k, HKEYS k,
+    HVALS k, HSET k f v, HSET k f v f v, HMSET k f v, HSETNX k f v, HDEL k f, HDEL k f f, HINCRBY k f v,
+    HINCRBYFLOAT k f n, GET, HSET k f, SET k"""
+CHOICES = {"k": KEYS, "f": FIELDS, "v": VALUES, "n": NUMBERS, "o": ["NX", "xx", "GET", "KEEPTTL", "what"]}
+
+
+def bare(client):
+    """Replies as they came, without redis-py's conversions."""
+    client.response_callbacks.clear()
+    return client
+
+
+def run(client, commands, transaction):
+    pipeline = client.pipeline(transaction=transaction)
+    for command in commands:
+        pipeline.execute_command(*command)
+    try:
+        replies = pipeline.execute(raise_on_error=False)
+    except redis.ResponseError as error:
+        return str(error)
+    return [comparable(command[0], reply) for command, reply in zip(commands, replies)]
+
+
+def comparable(name, reply):
+    if isinstance(reply, Exception):
+        return str(reply)
+    if name == "HGETALL":
+        return dict(zip(reply[::2], reply[1::2]))
+    return sorted(reply) if name in ("HKEYS", "HVALS") else reply
+
+
+def rounds_in_redis(real, command):
+    """Redis adds in 80-bit binary, which drops the fraction of a sum near 2^63. Muster keeps it."""
+    if not command[0].endswith("FLOAT"):
+        return False
+    try:
+        held = real.execute_command("HGET" if command[0][0] == "H" else "GET", *command[1:-1])
+        return abs(Decimal(held.decode())) > 2**53
+    except (redis.ResponseError, AttributeError, ArithmeticError, UnicodeError):
+        return False
+
+
+def agrees_with_redis(port):
+    seed = random.randrange(2**32)
+    draw = random.Random(seed)
+    forms = [form.split() for form in FORMS.split(",")]
+    with tempfile.TemporaryDirectory() as folder:
+        options = ["--port", "0", "--unixsocket", f"{folder}/s", "--save", "", "--dir", folder]
+        with subprocess.Popen(["redis-server", *options], stdout=subprocess.DEVNULL) as server:
+            try:
+                real = bare(wait_for(redis.Redis(unix_socket_path=f"{folder}/s")))
+                muster = bare(redis.Redis(port=port))
+                for _ in range(1500):
+                    chosen = draw.choices(forms, k=draw.choice([1, 2, 5, 30]))
+                    commands = [[draw.choice(CHOICES.get(word, [word])) for word in form] for form in chosen]
+                    # A float sum goes first or not at all, so that what it adds to is known.
+                    commands[1:] = [command for command in commands[1:] if not command[0].endswith("FLOAT")]
+                    if not rounds_in_redis(real, commands[0]):
+                        whole = draw.random() < 0.3
+                        expected, got = run(real, commands, whole), run(muster, commands, whole)
+                        assert got == expected, f"seed {seed}: {commands!r:.2000}\n{expected!r:.2000}\n{got!r:.2000}"
+            finally:
+                server.kill()
+
+
+def wait_for(client):
+    while True:
+        try:
+            client.ping()
+            return client
+        except redis.ConnectionError:
+            time.sleep(0.05)
+
+
+def refused(action, words):
+    try:
+        action()
+    except redis.RedisError as error:
+        assert words in str(error), error
+    else:
+        raise AssertionError(f"expected an error with {words!r}")
+
+
+def everyday_use(port):
+    client = redis.Redis(port=port, client_name="ada", password="any")
+    assert client.ping() and client.client_getname() == "ada"
+    assert client.info()["server_name"] == "muster"
+    assert client.config_get("databases") == {"databases": "1"}
+    assert client.command()["hset"]["arity"] == -4
+
+    big = random.randbytes(16 << 20)
+    assert client.set("big", big) and client.get("big") == big
+
+    # It writes all of this before it reads anything, far more than the sockets hold.
+    pipeline = client.pipeline(transaction=False)
+    for i in range(200):
+        pipeline.set(f"page{i % 2}", big[i : i + 100_000]).get(f"page{i % 2}")
+    assert pipeline.execute()[1::2] == [big[i : i + 100_000] for i in range(200)]
+
+    refused(client.pipeline().incr("left").incr("right").execute, "transaction=False")
+    refused(lambda: client.delete("big", "page0"), "same slot")
+    refused(lambda: client.set("left", 1, ex=5), "expire")
+    refused(lambda: client.lpush("left", 1), "unknown command")
+    refused(lambda: client.hset("left", mapping={"good": 1, b"\xff": 2}), "UTF-8")
+    assert (client.exists("left"), client.exists("right"), client.exists("big")) == (0, 0, 1)
+
+
+def keeps_order_across_keys(port):
+    """A reader that asks for the later key first can never see it ahead."""
+    writer = redis.Connection(port=port)
+    writer.send_packed_command(writer.pack_commands([("INCR", key) for key in ("first", "second") * 500]))
+    reader = redis.Redis(port=port)
+    second = 0
+    while second < 500:
+        second, first = (int(n or 0) for n in reader.pipeline(False).get("second").get("first").execute())
+        assert first >= second, (first, second)
+    assert [writer.read_response() for _ in range(1000)] == [n // 2 + 1 for n in range(1000)]
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]](int(sys.argv[2]))

@@ -1,0 +1,95 @@
+package io.muster.state;
+
+import static io.muster.state.Caller.generated;
+import static io.muster.state.Caller.reader;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.redis.Command;
+import io.muster.objects.redis.Scalars;
+import io.muster.objects.redis.Script;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RedisCallTest {
+    private final Replica group = new Replica();
+    private long sequence;
+
+    @Test
+    void e1_aSecondCopyGetsTheFirstOnesReplies() {
+        CallView call = script(generated(1, 1), false, "SET k 5", "INCR k", "GET k");
+
+        assertThat(replies(group.call(call))).isEqualTo("+OK :6 $1 6");
+        assertThat(replies(group.restored().call(call))).isEqualTo("+OK :6 $1 6");
+        assertThat(group.counter("k")).isEqualTo(6L);
+    }
+
+    @Test
+    void anOpenImageDoesNotSeeAKeyChangeItsType() {
+        run("HSET k a 1");
+        long before = group.digest();
+        GroupState.Image image = group.state.freeze();
+
+        assertThat(run("HDEL k a", "INCR k", "SET k text", "TYPE k")).isEqualTo(":1 :1 +OK +string");
+
+        assertThat(new Replica(Replica.restore(Replica.drain(image))).digest()).isEqualTo(before);
+    }
+
+    @Test
+    void aFullNodeReadsCountsAndDeletesButLosesNothingToARefusedSet() {
+        run("SET k 5");
+        group.full = true;
+
+        assertThat(group.call(script(generated(2, 1), true, "DEL k", "SET k x"))).isEqualTo(Status.FULL);
+        assertThat(run("SET k x", "INCRBYFLOAT k 0.5", "INCR k", "DEL k", "INCR k"))
+                .matches("-OOM[^-]*-OOM[^-]* :6 :1 -OOM[^-]*");
+    }
+
+    @Test
+    void aCallCannotReachAnotherSlotOrWriteWithoutTheLog() {
+        assertThat(run("SET other 1")).startsWith("-CROSSSLOT");
+        assertThat(group.call(script(reader(), false, "INCR k"))).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(group.call(generated(2, 1).call(Script.TYPE, "k", Script.METHOD, "junk")))
+                .isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(group.state.objectCount()).isZero();
+    }
+
+    @Test
+    void aPipelineStopsAtLongRepliesAndATransactionSaysThatItRan() {
+        run("SET k " + "x".repeat(9 << 20));
+
+        assertThat(((List<?>) group.call(script(reader(), false, "GET k", "GET k"))).getFirst())
+                .isEqualTo(1L);
+        assertThat(run("MGET k k")).startsWith("-ERR the reply is over");
+        assertThat(group.message(script(generated(2, 1), true, "GET k", "GET k", "DEL k")))
+                .startsWith("the transaction ran");
+        assertThat(group.state.objectCount()).isZero();
+    }
+
+    private String run(String... commands) {
+        return replies(group.call(script(generated(1, ++sequence), false, commands)));
+    }
+
+    private static String replies(Object result) {
+        return new String((byte[]) ((List<?>) result).getLast(), UTF_8)
+                .replace("\r\n", " ")
+                .strip();
+    }
+
+    private static CallView script(Caller caller, boolean whole, String... commands) {
+        List<Script.Step> steps = Arrays.stream(commands)
+                .map(line -> Arrays.stream(line.split(" "))
+                        .map(word -> word.getBytes(UTF_8))
+                        .toArray(byte[][]::new))
+                .map(words -> new Script.Step(Command.named(Scalars.keyword(words[0])), words))
+                .toList();
+        ByteWriter out = new ByteWriter()
+                .raw(caller.call(Script.TYPE, "k", Script.METHOD).bytes());
+        new Script(2, whole, steps).write(out);
+        return new CallView().wrap(out.toArray(), 0, out.size());
+    }
+}
