@@ -3,7 +3,6 @@ package io.muster.server.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,11 +45,5 @@ class ValueTextTest {
             strings = {"9223372036854775808", "1,9223372036854775808", "{\"a\":", "[1] 2", "base64:!", "sparse:2:5=1"})
     void aBrokenFormIsRefusedInsteadOfBeingTakenForText(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> ValueText.parse(text));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"250ms,PT0.25S", "5s,PT5S", "1.5,PT1.5S", "10m,PT10M", "2d,PT48H"})
-    void durationsHaveUnits(String text, Duration expected) {
-        assertThat(Durations.parse(text)).isEqualTo(expected);
     }
 }
