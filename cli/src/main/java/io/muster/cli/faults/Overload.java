@@ -29,6 +29,9 @@ final class Overload {
     /** Beside the heap and as much again in buffers: code, threads and the collector's tables. */
     private static final int JVM_MIB = 256;
 
+    private static final int PACERS = 6;
+    private static final int OVERLOAD_STEPS = 3;
+    private static final int OVERLOAD_SECONDS = 6;
     private static final int GAUGE_CONNECTIONS = 24;
     private static final int GAUGE_CALLS_EACH = 16;
     private static final int FILLER_LONGS = 32 << 10;
@@ -36,28 +39,28 @@ final class Overload {
 
     private Overload() {}
 
+    /** Batches grow with load, so the cluster may serve more than the gauge found. Then the load is tripled again. */
     static void threeTimesCapacity(Trial trial) throws IOException, InterruptedException {
         Gauge gauge = new Gauge(trial);
-        long began = trial.recorder.now();
-        int pacers = 6;
-        for (int pacer = 0; pacer < pacers; pacer++) {
-            List<Caller> impatient = Callers.connect(
-                    40,
-                    _ -> trial.recorder.caller("impatient", true, client -> client.deadline(Duration.ofSeconds(1))));
-            trial.under(new Paced(impatient, gauge.merges, 3.0 * gauge.capacity / pacers, trial.dice.split()));
+        long served = gauge.capacity;
+        long offered = 0;
+        for (int step = 0; step < OVERLOAD_STEPS && offered < 2.5 * served; step++) {
+            long began = trial.recorder.now();
+            for (int pacer = 0; pacer < PACERS; pacer++) {
+                List<Caller> impatient = Callers.connect(
+                        40,
+                        _ -> trial.recorder.caller("impatient", true, client -> client.deadline(Duration.ofSeconds(1))));
+                trial.under(new Paced(impatient, gauge.merges, 3.0 * served / PACERS, trial.dice.split()));
+            }
+            Thread.sleep(Duration.ofSeconds(OVERLOAD_SECONDS));
+            trial.finishLoads();
+            List<Exchange> calls = trial.exchangesSince(began);
+            offered = calls.size() / OVERLOAD_SECONDS;
+            served = Math.max(served, calls.stream().filter(Exchange::isOk).count() / OVERLOAD_SECONDS);
         }
-        int seconds = 10;
-        Thread.sleep(Duration.ofSeconds(seconds));
-        trial.finishLoads();
-        long ended = trial.recorder.now();
         gauge.measureRecovery();
-        List<Exchange> offered = trial.exchangesSince(began).stream()
-                .filter(call -> call.sent() < ended)
-                .toList();
-        trial.figure("calls a second offered", offered.size() / seconds);
-        trial.figure(
-                "of those, answered within 1 s",
-                offered.stream().filter(Exchange::isOk).count() / seconds);
+        trial.figure("most calls a second served", served);
+        trial.figure("calls a second offered", offered);
     }
 
     static void deafClients(Trial trial) throws IOException, InterruptedException {

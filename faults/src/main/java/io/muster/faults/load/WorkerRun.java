@@ -51,6 +51,20 @@ public final class WorkerRun {
 
     private void run() {
         try (caller) {
+            while (!playToTheEnd()) {
+                LockSupport.parkNanos(THINKING_NANOS);
+            }
+            job.completionOf(number).complete(null);
+        } catch (RuntimeException e) {
+            if (!killed) {
+                job.completionOf(number).completeExceptionally(e);
+            }
+        }
+    }
+
+    /** False if another run has overtaken this one, which must not just stop: that other may be killed next. */
+    private boolean playToTheEnd() {
+        try {
             int round = insist(() -> caller.muster().resume())
                     .map(state -> ByteBuffer.wrap(state).getInt())
                     .orElse(0);
@@ -60,11 +74,12 @@ public final class WorkerRun {
                     checkpoint(round);
                 }
             }
-            job.completionOf(number).complete(null);
-        } catch (RuntimeException e) {
-            if (!killed && !(e instanceof Stopped stopped && stopped.status == Status.SUPERSEDED)) {
-                job.completionOf(number).completeExceptionally(e);
+            return true;
+        } catch (Stopped e) {
+            if (e.status != Status.SUPERSEDED) {
+                throw e;
             }
+            return false;
         }
     }
 
