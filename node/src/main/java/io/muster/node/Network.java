@@ -13,6 +13,11 @@ public interface Network {
      */
     void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length);
 
+    /** What has been sent to the peer and has not left this node yet. */
+    default long backlogBytes(int peer) {
+        return 0;
+    }
+
     /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
     void reset(int peer);
 }

@@ -17,6 +17,7 @@ import io.muster.placement.Housekeeper;
 import io.muster.placement.LocalNode;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.MessageCodec;
 import io.muster.state.Slots;
@@ -53,7 +54,7 @@ public final class Node {
     private final Surroundings outside;
     private final NodeClock clock;
     private final Peers peers;
-    private final Relays relays = new Relays();
+    private final Relays relays;
     private final Postbox postbox;
     private final Condition condition;
     private final Groups groups;
@@ -85,7 +86,8 @@ public final class Node {
                 clock,
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
-        postbox = new Postbox(id, peers, relays);
+        relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
+        postbox = new Postbox(id, peers, relays, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);
         groups = new Groups(new Services(
                 id,
@@ -315,7 +317,8 @@ public final class Node {
         @Override
         public void callNode(byte[] call, Role role, int origin, long tag) {
             outside.nodeThread()
-                    .execute(() -> postbox.send(origin, tag, new NodeMethods(Node.this, groups).answer(call, role)));
+                    .execute(() ->
+                            postbox.sendRegardless(origin, tag, new NodeMethods(Node.this, groups).answer(call, role)));
         }
     }
 

@@ -5,6 +5,7 @@ import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.ReplyBatch;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
 import io.muster.state.Replies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -12,27 +13,66 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Gathers the replies of a turn into one batch for each relay, near or far. */
+/**
+ * Gathers the replies of a turn into one batch for each relay, near or far. A few bytes of call can ask for megabytes
+ * of result, so while too much is on its way, the relay is told to ask again: the call is a read, or has a record.
+ */
 final class Postbox implements Replies {
     private static final int BATCH_BYTES = 1 << 20;
+    private static final int SMALL_RESULT_BYTES = 256;
+    private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
 
     private final int self;
     private final Peers peers;
     private final Relays relays;
+    private final long maxBytesUnderWay;
     private final Int2ObjectMap<ReplyBatch> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openOrigins = new IntArrayList();
     private final Deque<ReplyBatch> spare = new ArrayDeque<>();
+    private long sentThisTurn;
+    private long refusedThisTurn;
+    private byte[] lastRefused = CONGESTED;
 
-    Postbox(int self, Peers peers, Relays relays) {
+    Postbox(int self, Peers peers, Relays relays, long maxBytesUnderWay) {
         this.self = self;
         this.peers = peers;
         this.relays = relays;
+        this.maxBytesUnderWay = maxBytesUnderWay;
     }
 
     @Override
     public void send(int origin, long tag, byte[] result) {
         ReplyBatch batch = open.get(origin);
-        (batch != null && batch.carries(result) ? batch : batchFor(origin)).add(tag, result);
+        if (batch != null && batch.carries(result)) {
+            batch.add(tag, result);
+        } else if (result.length < SMALL_RESULT_BYTES) {
+            batchFor(origin).add(tag, result);
+        } else {
+            batch = batchFor(origin);
+            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay) {
+                batch.add(tag, CONGESTED);
+                refusedThisTurn += result == lastRefused ? 0 : result.length; // A shared one cost nothing to make.
+                lastRefused = result;
+            } else {
+                batch.add(tag, result);
+                sentThisTurn += result.length;
+            }
+        }
+    }
+
+    /** For the node's own answers, which a relay does not ask for again. */
+    void sendRegardless(int origin, long tag, byte[] result) {
+        batchFor(origin).add(tag, result);
+    }
+
+    @Override
+    public boolean putsOffRead(int origin, long tag) {
+        // Results that are only made to be turned back would hold up the node thread for seconds.
+        boolean swamped = refusedThisTurn > maxBytesUnderWay;
+        if (swamped) {
+            batchFor(origin).add(tag, CONGESTED);
+        }
+        return swamped;
     }
 
     @Override
@@ -47,6 +87,14 @@ final class Postbox implements Replies {
             spare.push(batch);
         }
         openOrigins.clear();
+        sentThisTurn = 0;
+        refusedThisTurn = 0;
+        lastRefused = CONGESTED;
+    }
+
+    private long backlogTo(int origin) {
+        int node = Envelopes.nodeOf(origin);
+        return node == self ? relays.backlogBytes() : peers.backlogBytes(node);
     }
 
     private ReplyBatch batchFor(int origin) {

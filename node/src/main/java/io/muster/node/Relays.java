@@ -7,13 +7,25 @@ import io.muster.node.relay.Relay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** A node's relays, each reached through the thread that owns it. */
 final class Relays {
     private final List<Hosted> all = new ArrayList<>();
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final long maxBacklogBytes;
 
     private record Hosted(Relay relay, Executor thread) {}
+
+    Relays(long maxBacklogBytes) {
+        this.maxBacklogBytes = maxBacklogBytes;
+    }
+
+    /** Replies that wait for their relays' threads. */
+    long backlogBytes() {
+        return backlogBytes.get();
+    }
 
     int count() {
         return all.size();
@@ -28,11 +40,18 @@ final class Relays {
         all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
     }
 
-    /** Replies to a relay that only an earlier run of this node had are dropped. */
+    /**
+     * Replies to a relay that only an earlier run of this node had are dropped. So are those that come faster than the
+     * relays take them, which ask again.
+     */
     void deliver(int index, byte[] bytes, int offset, int length) {
-        if (index < all.size()) {
+        if (index < all.size() && backlogBytes() <= maxBacklogBytes) {
             Hosted hosted = all.get(index);
-            hosted.thread().execute(() -> hosted.relay().onReplies(bytes, offset, length));
+            backlogBytes.addAndGet(length);
+            hosted.thread().execute(() -> {
+                hosted.relay().onReplies(bytes, offset, length);
+                backlogBytes.addAndGet(-length);
+            });
         }
     }
 }

@@ -31,10 +31,10 @@ final class CallRuns {
                 state.prefetch(calls, count);
             }
             for (int i = 0; i < count; i++) {
-                if (calls[i].isRead()) {
-                    state.read(calls[i], origins[i], tags[i], replies);
-                } else {
+                if (!calls[i].isRead()) {
                     state.apply(calls[i], origins[i], tags[i], full, replies);
+                } else if (!replies.putsOffRead(origins[i], tags[i])) {
+                    state.read(calls[i], origins[i], tags[i], replies);
                 }
             }
             total += count;

@@ -94,6 +94,10 @@ public final class Peers {
         unsent.clear();
     }
 
+    public long backlogBytes(int node) {
+        return network.backlogBytes(node);
+    }
+
     public void heardFrom(int node) {
         Peer peer = peer(node);
         peer.heardAt = clock.now();

@@ -5,6 +5,11 @@ public interface Connection {
     /** Sends whole frames without blocking. The bytes are copied before this returns. */
     void send(byte[] frames, int length);
 
+    /** False while the client is behind with its reading, or the node has no memory to hold this much for it. */
+    default boolean hasRoomFor(int bytes) {
+        return true;
+    }
+
     /** Closes once what was sent has been written. */
     void close();
 }

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.function.Consumer;
@@ -27,8 +28,14 @@ final class PendingCalls {
         return free.size() == places.size();
     }
 
-    boolean hasRoomFor(int length) {
-        return isEmpty() || (places.size() - free.size() < MAX_CALLS && bytes + length <= maxBytes);
+    /** For one more call of any size, or else the largest would never find the table empty enough. */
+    boolean hasRoom() {
+        return places.size() - free.size() < MAX_CALLS / 2 && bytes <= maxBytes;
+    }
+
+    /** For small calls of clients that have few under way, whom the greedy must not crowd out. */
+    boolean hasRoomInReserve() {
+        return places.size() - free.size() < MAX_CALLS && bytes <= 2 * maxBytes + Limits.MAX_FRAME_BYTES;
     }
 
     PendingCall add(Session session, byte[] source, int offset, int length) {

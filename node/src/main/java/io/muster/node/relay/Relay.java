@@ -8,6 +8,8 @@ import io.muster.protocol.Status;
 import io.muster.state.Slots;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +38,8 @@ public final class Relay {
 
     private static final long LAST_RESEND_MILLIS = 8000;
     private static final int FORWARD_BYTES = 256 << 10;
+    private static final int LARGE_BYTES = 16 << 10;
+    private static final int REFETCH_BYTES = 4 << 20;
     private static final int SPARE_BUFFERS = 16;
 
     final Home home;
@@ -152,7 +156,7 @@ public final class Relay {
             session.reply(requestId, Status.MALFORMED.result(String.valueOf(e.getMessage())));
             return;
         }
-        byte[] refusal = pending.hasRoomFor(length) ? admission.refusal(view, role) : Admission.BUSY;
+        byte[] refusal = hasRoomFor(session, length) ? admission.refusal(view, role) : Admission.BUSY;
         if (refusal != null) {
             session.reply(requestId, refusal);
             if (!home.isServing() && slot >= 0 && sessions.contains(session)) {
@@ -205,6 +209,14 @@ public final class Relay {
             return;
         }
         Session session = Objects.requireNonNull(call.session);
+        if (length >= LARGE_BYTES && call.slot >= 0) {
+            session.largeResultBytes = length;
+            if (!session.hasRoomFor(length)) { // Asking again later costs no memory meanwhile.
+                call.deferred = true;
+                call.resendAt = home.nowMillis();
+                return;
+            }
+        }
         long requestId = call.requestId;
         meter.ended(call.meterNote, status);
         pending.remove(call);
@@ -241,6 +253,7 @@ public final class Relay {
             return;
         }
         IntSet slowGroups = new IntOpenHashSet();
+        Object2LongMap<Session> refetched = new Object2LongOpenHashMap<>();
         pending.forEach(call -> {
             if (Objects.requireNonNull(call.session).isClosed()) {
                 pending.remove(call);
@@ -248,7 +261,7 @@ public final class Relay {
                 if (call.deferred || now - call.receivedAt >= SLOW_MILLIS) {
                     slowGroups.add(call.group);
                 }
-                if (now >= call.resendAt) {
+                if (now >= call.resendAt && mayRefetch(call.session, refetched)) {
                     call.resendEveryMillis =
                             Math.min(call.resendEveryMillis * (call.deferred ? 1 : 2), LAST_RESEND_MILLIS);
                     send(call, true);
@@ -258,6 +271,24 @@ public final class Relay {
         if (!slowGroups.isEmpty()) {
             home.checkRoutes(slowGroups.toIntArray());
         }
+    }
+
+    /** A client that gets large results has calls sent again only when it has room, and only so many at a time. */
+    private static boolean mayRefetch(Session session, Object2LongMap<Session> refetched) {
+        int expected = session.largeResultBytes;
+        if (expected == 0) {
+            return true;
+        }
+        long already = refetched.getLong(session);
+        refetched.put(session, already + expected);
+        return already < REFETCH_BYTES && session.hasRoomFor(expected);
+    }
+
+    private boolean hasRoomFor(Session session, int length) {
+        if (session.isModest() && length < LARGE_BYTES) {
+            return pending.hasRoomInReserve();
+        }
+        return pending.hasRoom() && (session.largeResultBytes == 0 || session.hasRoomFor(session.largeResultBytes));
     }
 
     private int groupOf(int slot) {

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private static final int ADDRESSES_OFFERED = 8;
     private static final int FLUSH_BYTES = 64 << 10;
+    private static final int MODEST_CALLS = 64;
+
+    /** The size of the latest large result since the client last had nothing under way, or 0. */
+    int largeResultBytes;
 
     private final Relay relay;
     private final Connection connection;
@@ -63,6 +67,14 @@ public final class Session {
         relay.forget(this);
     }
 
+    boolean isModest() {
+        return unanswered <= MODEST_CALLS;
+    }
+
+    boolean hasRoomFor(int bytes) {
+        return !closed && connection.hasRoomFor(bytes);
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -73,7 +85,9 @@ public final class Session {
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
     void reply(long requestId, byte[] bytes, int offset, int length) {
-        unanswered--;
+        if (--unanswered == 0) {
+            largeResultBytes = 0;
+        }
         if (closed) {
             return;
         }

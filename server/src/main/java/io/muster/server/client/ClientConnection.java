@@ -26,6 +26,7 @@ final class ClientConnection extends FrameReader implements Connection {
     /** Written at once, so that a big value sent to thousands is not held thousands of times until the turn ends. */
     private static final int EAGER_WRITE_BYTES = 16 << 10;
 
+    private static final int MOST_BYTES_BEHIND = 4 << 20;
     private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
     private static final int PATIENCE_WATCHES = 15;
@@ -105,6 +106,13 @@ final class ClientConnection extends FrameReader implements Connection {
             awaitsFlush = true;
             host.flushSoon(this);
         }
+    }
+
+    @Override
+    public boolean hasRoomFor(int bytes) {
+        return channel().isActive()
+                && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
+                && memory.unsent().hasRoomFor(bytes);
     }
 
     @Override

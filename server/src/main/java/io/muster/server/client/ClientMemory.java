@@ -41,6 +41,11 @@ public final class ClientMemory {
             return tryTakeUpTo(limit - limit / 4, bytes);
         }
 
+        /** With a quarter left for others. */
+        boolean hasRoomFor(long bytes) {
+            return taken.get() + bytes <= limit - limit / 4;
+        }
+
         public void giveBack(long bytes) {
             taken.addAndGet(-bytes);
         }

@@ -40,7 +40,7 @@ final class Link {
 
     /** Writes at once, since the node has already gathered a turn's messages into one packet. */
     void send(byte[] packet, int length) {
-        long queued = outbox.bytes() + (open == null ? 0 : open.channel().bytesBeforeWritable());
+        long queued = queuedBytes();
         if (queued + length > network.bounds().queuedBytes()) {
             fail("it does not keep up: " + (queued >> 20) + " MiB were queued");
             return;
@@ -57,6 +57,10 @@ final class Link {
             nextDialNanos = now + delayNanos + REDIAL_NANOS;
             dial = new Dial(network, peer, this, hello(), NANOSECONDS.toMillis(delayNanos));
         }
+    }
+
+    long queuedBytes() {
+        return outbox.bytes() + (open == null ? 0 : open.channel().bytesBeforeWritable());
     }
 
     /** The peer has dialed us. */

@@ -76,6 +76,12 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
+    public long backlogBytes(int peer) {
+        return peer(peer).link(Lane.DATA).queuedBytes()
+                + peer(peer).link(Lane.BULK).queuedBytes();
+    }
+
+    @Override
     public void reset(int peer) {
         peer(peer).reset();
     }
