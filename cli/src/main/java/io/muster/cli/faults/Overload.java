@@ -49,7 +49,8 @@ final class Overload {
             for (int pacer = 0; pacer < PACERS; pacer++) {
                 List<Caller> impatient = Callers.connect(
                         40,
-                        _ -> trial.recorder.caller("impatient", true, client -> client.deadline(Duration.ofSeconds(1))));
+                        _ -> trial.recorder.caller(
+                                "impatient", true, client -> client.deadline(Duration.ofSeconds(1))));
                 trial.under(new Paced(impatient, gauge.merges, 3.0 * served / PACERS, trial.dice.split()));
             }
             Thread.sleep(Duration.ofSeconds(OVERLOAD_SECONDS));
@@ -96,6 +97,12 @@ final class Overload {
                 .toList();
         expectAllOk(trial, "48 calls of 16 MiB at once all get through, and as many results", calls);
         trial.figure("ms for all of them", trial.millisSince(began));
+        expectAllOk(
+                trial,
+                "one client can ask for more results at once than a node can hold",
+                IntStream.range(0, 40)
+                        .mapToObj(number -> callers.getFirst().send(Shape.total("largest-" + number % 4, "key")))
+                        .toList());
         trial.finishLoads();
         gauge.measureRecovery();
     }
