@@ -26,6 +26,9 @@ final class Election {
     private long nextAttemptAt;
     private int attempts;
 
+    /** The write that holds this replica's latest vote. */
+    private long voteTicket;
+
     Election(RaftState state) {
         this.state = state;
         standSoon(Replica.NOBODY);
@@ -57,7 +60,10 @@ final class Election {
 
     /** Called while there is no leader. */
     void standIfDue() {
-        if (state.host.now() >= nextAttemptAt && mayStand()) {
+        if (!isVoteDurable()) {
+            // The vote has not even left. Counting this time would let a slow disk end every election early.
+            nextAttemptAt = Math.max(nextAttemptAt, state.host.now() + state.timing.electionMillis() / 2);
+        } else if (state.host.now() >= nextAttemptAt && mayStand()) {
             begin(Stage.PRE_VOTE);
             retryAfter(FIRST_RETRY_MILLIS);
             requestVotes();
@@ -72,14 +78,20 @@ final class Election {
         }
         state.enterTerm(state.term() + 1);
         state.voteFor(state.self);
+        voteTicket = state.host.written();
         begin(Stage.VOTE);
         retryAfter(state.timing.electionMillis() / 2);
         requestVotes();
         count(state.self);
     }
 
+    /** A sole voter must wait for its disk too, or after a power loss it could lead the same term again. */
     boolean isWon() {
-        return stage == Stage.VOTE && hasMajority();
+        return stage == Stage.VOTE && hasMajority() && isVoteDurable();
+    }
+
+    private boolean isVoteDurable() {
+        return state.host.synced() >= voteTicket;
     }
 
     void onRequest(int from, VoteRequest request, boolean hasLeader) {
@@ -87,6 +99,7 @@ final class Election {
         boolean advanced = !request.last().isBefore(state.log.last());
         boolean granted = current && advanced && (request.pre() ? !hasLeader : state.voteFor(from));
         if (granted) {
+            voteTicket = request.pre() ? voteTicket : state.host.written();
             long wait = request.pre() ? FIRST_RETRY_MILLIS : state.timing.electionMillis() / 2;
             nextAttemptAt = Math.max(nextAttemptAt, state.host.now() + wait);
             if (stage == Stage.PRE_VOTE && from < state.self) {
