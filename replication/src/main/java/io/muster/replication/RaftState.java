@@ -148,6 +148,10 @@ final class RaftState {
 
     /** Moves to a snapshot whose adoption has just been written. */
     void install(Position position, Membership membership) {
+        if (lost && !membership.isVoter(self)) {
+            lost = false; // A newcomer had nothing to lose, and may restart before it hears of its promotion.
+            save();
+        }
         if (log.holds(position)) {
             log.trimThrough(position.index());
         } else {

@@ -35,7 +35,11 @@ class SeedsTest {
 
     /** A seed tells another story once the code changes, so the lasting guards are the stories in {@code scenario}. */
     @ParameterizedTest
-    @ValueSource(longs = {68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517})
+    @ValueSource(
+            longs = {
+                68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517, 112466,
+                118845, 120470
+            })
     void aSeedThatOnceFailedPasses(long seed) {
         assertThat(SeededRun.run(seed, null).violation()).isNull();
     }

@@ -45,6 +45,15 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
+    void m1_aNewcomerThatHasItsSnapshotDoesNotCountAsALostDisk() {
+        Machine newcomer = cluster.operator().join();
+        within(MINUTE, () -> newcomer.replicas().stream().anyMatch(replica -> replica.end() > 0));
+        assertThat(newcomer.replicas())
+                .filteredOn(replica -> replica.end() > 0)
+                .allMatch(replica -> replica.recovering() && !replica.lost());
+    }
+
+    @Test
     void m2_aRetryFollowsItsObjectThroughSplitsAndMoves() {
         SimulatedClient client = cluster.connect("client", null);
         Answer unheard = callAndLoseTheReply(client, ADD);

@@ -1,0 +1,29 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.kernel.World;
+import org.junit.jupiter.api.Test;
+
+class SoleVoterTest {
+    @Test
+    void d7_aSoleVoterDoesNotLeadATermThatAPowerLossCouldMakeItLeadAgain() {
+        World world = new World(1, null);
+        Machine only = new Cluster(world, new Setup(1)).machineOf(0);
+        world.runFor(SECOND);
+
+        only.crash();
+        only.drive().stall(2 * SECOND);
+        only.start();
+        assertThat(world.runUntil(() -> leads(only), SECOND)).isFalse();
+        assertThat(world.runUntil(() -> leads(only), 3 * SECOND)).isTrue();
+    }
+
+    private static boolean leads(Machine machine) {
+        return machine.replica(0).orElseThrow().primary() == machine.id();
+    }
+}
