@@ -112,7 +112,7 @@ public final class Machine {
         return hiddenFromClientsUntil;
     }
 
-    /** A founder writes its empty replicas at its first start, and never again. */
+    /** A founder writes its empty replicas until that is durable, and never once its node has run. */
     void seat(int node, boolean founder) {
         id = node;
         founding = founder;
@@ -147,6 +147,7 @@ public final class Machine {
         }
         Seat seat = Seat.load(contents);
         if (seat != null) {
+            founding = false;
             running = new RunningNode(cluster, this, life, seat, store, contents);
             reached(Moment.STARTED);
             return;
@@ -161,7 +162,6 @@ public final class Machine {
             world.count(this, "started on a blank disk");
             new Seat(id, cluster.newestMap()).join(store);
         }
-        founding = false;
         store.flush();
         restartOnceSynced(life, store);
     }
