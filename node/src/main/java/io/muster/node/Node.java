@@ -15,6 +15,7 @@ import io.muster.node.relay.Role;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.LocalNode;
+import io.muster.placement.Member;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
@@ -371,9 +372,18 @@ public final class Node {
 
         @Override
         public void useMap(ClusterMap newer) {
+            if (isDraining(newer) && !isDraining(map)) {
+                // A new welcome lists today's nodes. Later, all those that a client knows may be gone.
+                relays.tellAll(Relay::moveEveryoneOn);
+            }
             map = newer;
             router.useMap(newer);
             new Seat(id, newer).join(outside.store());
+        }
+
+        private boolean isDraining(ClusterMap by) {
+            Member member = by.member(id);
+            return member != null && member.state() == Member.State.DRAINING;
         }
 
         private void withGroup(int group, Consumer<Group> action) {
