@@ -77,6 +77,29 @@
             <systemPropertyVariables><jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures></systemPropertyVariables>
           </configuration>
         </plugin>
+        <plugin><artifactId>maven-install-plugin</artifactId><version>3.1.4</version></plugin>
+        <plugin><artifactId>maven-deploy-plugin</artifactId><version>3.1.4</version></plugin>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.4.0</version>
+          <configuration><outputDirectory>${project.build.directory}/maven</outputDirectory></configuration>
+          <executions>
+            <execution><goals><goal>jar-no-fork</goal></goals></execution>
+          </executions>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <jarOutputDirectory>${project.build.directory}/maven</jarOutputDirectory>
+            <excludePackageNames>io.muster.client.engine:io.muster.client.net</excludePackageNames>
+            <detectOfflineLinks>false</detectOfflineLinks>
+            <doclint>none</doclint>
+          </configuration>
+          <executions>
+            <execution><goals><goal>jar</goal></goals></execution>
+          </executions>
+        </plugin>
         <plugin><artifactId>maven-failsafe-plugin</artifactId><version>3.5.4</version></plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>

@@ -44,29 +44,12 @@
   </build>
   <profiles>
     <profile>
-      <id>release</id>
+      <id>packages</id>
+      <activation><property><name>!quick</name></property></activation>
       <build>
         <plugins>
-          <plugin>
-            <artifactId>maven-source-plugin</artifactId>
-            <version>3.4.0</version>
-            <configuration><outputDirectory>${project.build.directory}/maven</outputDirectory></configuration>
-            <executions>
-              <execution><goals><goal>jar-no-fork</goal></goals></execution>
-            </executions>
-          </plugin>
-          <plugin>
-            <artifactId>maven-javadoc-plugin</artifactId>
-            <version>3.12.0</version>
-            <configuration>
-              <jarOutputDirectory>${project.build.directory}/maven</jarOutputDirectory>
-              <excludePackageNames>io.muster.client.engine:io.muster.client.net</excludePackageNames>
-              <doclint>all,-missing</doclint>
-            </configuration>
-            <executions>
-              <execution><goals><goal>jar</goal></goals></execution>
-            </executions>
-          </plugin>
+          <plugin><artifactId>maven-source-plugin</artifactId></plugin>
+          <plugin><artifactId>maven-javadoc-plugin</artifactId></plugin>
         </plugins>
       </build>
     </profile>

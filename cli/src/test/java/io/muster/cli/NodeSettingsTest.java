@@ -1,0 +1,35 @@
+package io.muster.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.CommandSpec;
+
+class NodeSettingsTest {
+    private final CommandLine node =
+            MusterCommand.commandLine().getSubcommands().get("node");
+    private final CommandSpec spec = node.getCommandSpec();
+
+    @Test
+    void theManualListsEverySetting() throws IOException {
+        String manual = Files.readString(Path.of("../docs/deployment.md"));
+        assertThat(spec.options())
+                .filteredOn(option -> !option.usageHelp() && !option.versionHelp())
+                .isNotEmpty()
+                .allSatisfy(option -> assertThat(manual).contains("`" + option.longestName() + "`"));
+    }
+
+    @Test
+    void aFlagBeatsTheFile(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("settings"), "insecure=true\nzone=a\nelection-timeout=2s\n");
+        node.parseArgs("--config", file.toString(), "--zone", "b", "--insecure");
+        assertThat(spec.findOption("--zone").<String>getValue()).isEqualTo("b");
+        assertThat(spec.findOption("--insecure").<Boolean>getValue()).isTrue();
+        assertThat(spec.findOption("--election-timeout").<Object>getValue()).hasToString("PT2S");
+    }
+}
