@@ -62,7 +62,11 @@ class MonitoringIT {
     void theManualsExamplesRun() throws Exception {
         Manual.checkSessions(
                 "monitoring.md",
-                Map.of("127.0.0.1:9400", http, "./muster", Manual.muster(cluster.node(1).address())));
+                Map.of(
+                        "127.0.0.1:9400",
+                        http,
+                        "./muster",
+                        Manual.muster(cluster.node(1).address())));
     }
 
     @Test
@@ -134,7 +138,8 @@ class MonitoringIT {
                 .hasSize(3000)
                 .doesNotHaveDuplicates();
         assertThat(shell.run("objects --namespace night").succeeds()).endsWith("\t<img src=x>?[2J");
-        assertThat(shell.run("barriers").succeeds()).endsWith("in night: round 0, 1 of 3 arrived; missing: 2 not named");
+        assertThat(shell.run("barriers").succeeds())
+                .endsWith("in night: round 0, 1 of 3 arrived; missing: 2 not named");
         shell.run("objects --namespace day").fails(1, "no namespace");
     }
 

@@ -40,7 +40,8 @@ class RedisPortIT {
     static void startCluster() throws Exception {
         cluster = LocalCluster.create(scratch.resolve("cluster"), 3);
         muster = cluster.client().connect();
-        port = String.valueOf(Address.parse(cluster.view().map().member(0).resp()).port());
+        port = String.valueOf(
+                Address.parse(cluster.view().map().member(0).resp()).port());
     }
 
     @AfterAll
@@ -53,7 +54,11 @@ class RedisPortIT {
     void theManualsExamplesRun() throws Exception {
         Manual.checkSessions(
                 "redis.md",
-                Map.of("-p 8400", "-p " + port, "./muster", Manual.muster(cluster.node(1).address())));
+                Map.of(
+                        "-p 8400",
+                        "-p " + port,
+                        "./muster",
+                        Manual.muster(cluster.node(1).address())));
         for (String example : Manual.blocks("redis.md", "python")) {
             Manual.run(PYTHON, "-c", example.replace("8400", port));
         }
@@ -123,14 +128,16 @@ class RedisPortIT {
         ClusterView view = cluster.view();
         String key = Stream.iterate(0, i -> i + 1)
                 .map(i -> "steady" + i)
-                .filter(name -> !cluster.node(0).address().equals(view.locate(name).primary()))
+                .filter(name ->
+                        !cluster.node(0).address().equals(view.locate(name).primary()))
                 .findFirst()
                 .orElseThrow();
         NodeProcess primary = cluster.nodeAt(view.locate(key).primary());
         try (Socket socket = connect()) {
             BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             for (int total = 0; total < 20_000; ) {
-                socket.getOutputStream().write(("INCR " + key + "\r\n").repeat(2000).getBytes(UTF_8));
+                socket.getOutputStream()
+                        .write(("INCR " + key + "\r\n").repeat(2000).getBytes(UTF_8));
                 if (total == 10_000) {
                     primary.kill();
                 }

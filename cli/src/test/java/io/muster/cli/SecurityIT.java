@@ -1,16 +1,23 @@
 package io.muster.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
+import io.muster.client.net.Tls;
+import io.muster.placement.Member;
+import io.muster.server.net.Address;
 import io.muster.server.security.CredentialsFolder;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +114,28 @@ class SecurityIT {
     }
 
     @Test
+    void theRedisPortNeedsTlsAndAToken() throws Exception {
+        Address port = sidePort(Member::resp);
+        String token = tokenIn(credentials.worker());
+        assertThat(talk(port, SocketFactory.getDefault(), "AUTH " + token + "\r\nINCR visits\r\n"))
+                .isEqualTo("-ERR this port needs TLS and a token\r\n");
+        assertThat(talk(port, tls(), "INCR visits\r\nAUTH wrong\r\nAUTH " + token + "\r\nINCR visits\r\nQUIT\r\n"))
+                .containsSubsequence("-NOAUTH", "-WRONGPASS", "+OK", ":1\r\n");
+    }
+
+    @Test
+    void theHttpPortNeedsTlsAndTheRightToken() throws Exception {
+        String workers = tokenIn(credentials.worker());
+        assertThat(get(SocketFactory.getDefault(), "/metrics", workers)).contains(" 400 ", "use https");
+        assertThat(get(tls(), "/health", "")).contains(" 200 ");
+        assertThat(get(tls(), "/metrics", "wrong")).contains(" 401 ");
+        assertThat(get(tls(), "/metrics", workers)).contains(" 200 ", "muster_").doesNotContain(workers);
+        assertThat(get(tls(), "/status.json", workers)).contains(" 403 ");
+        assertThat(get(tls(), "/status.json", tokenIn(credentials.operator())))
+                .contains(" 200 ", cluster.node(2).address());
+    }
+
+    @Test
     void aNodeWithoutCredentialsStaysOnLoopback() throws Exception {
         String open = "node --listen 0.0.0.0:7400 --advertise 127.0.0.1:7400 --data";
         stranger.run(open, scratch.resolve("never-made")).fails(2, "--node-credentials", "--insecure");
@@ -127,6 +156,29 @@ class SecurityIT {
             assertThat(node.process().orElseThrow().info().commandLine().orElseThrow())
                     .doesNotContain(tokens);
             assertThat(Files.readString(node.log())).contains("TLS by").doesNotContain(tokens);
+        }
+    }
+
+    private static Address sidePort(Function<Member, String> which) {
+        Member member = cluster.view().map().memberAt(cluster.node(0).address());
+        return Address.parse(which.apply(member));
+    }
+
+    private static SocketFactory tls() {
+        return Tls.trusting(credentials.worker().resolve("ca.pem")).context().getSocketFactory();
+    }
+
+    private static String get(SocketFactory sockets, String path, String token) throws IOException {
+        return talk(
+                sidePort(Member::http),
+                sockets,
+                "GET " + path + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\n\r\n");
+    }
+
+    private static String talk(Address port, SocketFactory sockets, String request) throws IOException {
+        try (Socket socket = sockets.createSocket(port.host(), port.port())) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readAllBytes(), UTF_8);
         }
     }
 

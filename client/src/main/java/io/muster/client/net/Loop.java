@@ -42,6 +42,7 @@ final class Loop extends Thread {
     final byte[] plainBytes = new byte[BUFFER_BYTES + RECORD_BYTES];
     final byte[] recordBytes = new byte[RECORD_BYTES];
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> slowTasks = new ConcurrentLinkedQueue<>();
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
     private final Alarms alarms = new Alarms();
     private final Consumer<SelectionKey> onReady = this::serve;
@@ -89,6 +90,15 @@ final class Loop extends Thread {
         wakeBy(AWAKE);
     }
 
+    /**
+     * Runs one such task in a turn, after all other work. So a crowd of TLS handshakes, at milliseconds each, holds up
+     * neither calls nor the handshakes that have begun.
+     */
+    void executeSlow(Runnable task) {
+        slowTasks.add(task);
+        wakeBy(AWAKE);
+    }
+
     void wakeAt(Alarms.Alarm alarm, long nanos, Runnable tick) {
         alarms.set(alarm, nanos, tick);
         wakeBy(nanos);
@@ -122,6 +132,9 @@ final class Loop extends Thread {
             alarms.takeDue(now).forEach(Runnable::run);
         }
         flush();
+        if (!slowTasks.isEmpty()) {
+            slowTasks.remove().run();
+        }
     }
 
     private void select() throws IOException {
@@ -129,7 +142,7 @@ final class Loop extends Thread {
         long now = now();
         asleepUntil = now + MAX_SLEEP_NANOS; // First, so that whoever adds work after the checks below wakes us.
         long nanos = Math.min(MAX_SLEEP_NANOS, alarms.earliest() - now);
-        if (nanos <= 0 || !tasks.isEmpty()) {
+        if (nanos <= 0 || !tasks.isEmpty() || !slowTasks.isEmpty()) {
             asleepUntil = AWAKE;
             selector.selectNow(onReady);
         } else {

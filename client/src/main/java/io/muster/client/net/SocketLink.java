@@ -67,9 +67,10 @@ final class SocketLink implements Link {
         SocketLink link = new SocketLink(loop, listener, trust != null);
         try {
             Endpoint endpoint = Endpoint.parse(address);
+            Executor connecting = trust == null ? loop::execute : loop::executeSlow;
             Runnable resolve = () -> {
                 InetSocketAddress resolved = endpoint.resolve();
-                loop.execute(() -> link.connect(endpoint, resolved, trust));
+                connecting.execute(() -> link.connect(endpoint, resolved, trust));
             };
             if (endpoint.isNumeric()) {
                 resolve.run();
@@ -193,6 +194,8 @@ final class SocketLink implements Link {
         }
         if (count > 0) {
             listener.received(loop.plainBytes, 0, count);
+        } else {
+            listener.progressed(); // A node that is shaking hands is alive.
         }
     }
 

@@ -29,7 +29,10 @@ final class TlsSession {
 
     TlsSession(Tls trust, Endpoint endpoint) throws SSLException {
         String name = trust.name();
-        engine = trust.context().createSSLEngine(name == null ? endpoint.host() : name, endpoint.port());
+        // The JDK files sessions under name and port, and nodes may share both. Only its own node can resume a session.
+        engine = name == null
+                ? trust.context().createSSLEngine(endpoint.host(), endpoint.port())
+                : trust.context().createSSLEngine(name, endpoint.hashCode() & 0xFFFF);
         engine.setUseClientMode(true);
         SSLParameters parameters = engine.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");
