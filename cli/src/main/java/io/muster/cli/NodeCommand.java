@@ -106,6 +106,9 @@ final class NodeCommand implements Runnable {
 
     @Option(
             names = "--insecure",
+            paramLabel = "true|false",
+            arity = "0..1",
+            fallbackValue = "true", // A bare flag would mean the opposite of what the environment or the file says.
             description = "Listens beyond loopback with no TLS and no tokens: whoever reaches the node is an operator.")
     private boolean insecure;
 

@@ -11,9 +11,8 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
 class NodeSettingsTest {
-    private final CommandLine node =
-            MusterCommand.commandLine().getSubcommands().get("node");
-    private final CommandSpec spec = node.getCommandSpec();
+    private final CommandLine muster = MusterCommand.commandLine();
+    private final CommandSpec spec = muster.getSubcommands().get("node").getCommandSpec();
 
     @Test
     void theManualListsEverySetting() throws IOException {
@@ -27,7 +26,7 @@ class NodeSettingsTest {
     @Test
     void aFlagBeatsTheFile(@TempDir Path folder) throws IOException {
         Path file = Files.writeString(folder.resolve("settings"), "insecure=true\nzone=a\nelection-timeout=2s\n");
-        node.parseArgs("--config", file.toString(), "--zone", "b", "--insecure");
+        muster.parseArgs("node", "--config", file.toString(), "--zone", "b", "--insecure");
         assertThat(spec.findOption("--zone").<String>getValue()).isEqualTo("b");
         assertThat(spec.findOption("--insecure").<Boolean>getValue()).isTrue();
         assertThat(spec.findOption("--election-timeout").<Object>getValue()).hasToString("PT2S");
