@@ -11,7 +11,7 @@ public final class CountOnce {
         Muster.Builder builder = Muster.builder().addresses(arguments[0]);
         Credentials.fromEnvironment().ifPresent(builder::credentials);
         try (Muster muster = builder.connect()) {
-            System.out.println(muster.counter("visits").add(1));
+            System.out.println(muster.counter("visits").addAndGet(1));
         }
     }
 }
