@@ -1,5 +1,7 @@
 package io.muster.cli;
 
+import io.muster.cli.backup.RestoreCommand;
+import io.muster.cli.backup.BackupCommand;
 import io.muster.cli.faults.FaultsCommand;
 import io.muster.cli.forest.DemoCommand;
 import io.muster.cli.forest.ForestCommand;
@@ -53,6 +55,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             SafeToStopCommand.class,
             DrainCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             ForceRecoveryCommand.class,
             SimulateCommand.class,
             FaultsCommand.class,

@@ -21,6 +21,10 @@ public record Ranges(Muster muster) {
             return (Long) Objects.requireNonNull(fields.get(field));
         }
 
+        public boolean is(String field) {
+            return Objects.equals(fields.get(field), true);
+        }
+
         public String text(String field) {
             return String.valueOf(fields.get(field));
         }
@@ -40,6 +44,7 @@ public record Ranges(Muster muster) {
         List<CompletableFuture<List<Answer>>> walks = groups.stream()
                 .map(group -> changeAsync(group.start(), group.end(), method, arguments))
                 .toList();
+        CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new)).join(); // Even if one fails, all have ended.
         return walks.stream().flatMap(walk -> walk.join().stream()).toList();
     }
 

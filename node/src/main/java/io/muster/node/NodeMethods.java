@@ -1,5 +1,6 @@
 package io.muster.node;
 
+import io.muster.node.group.Exports;
 import io.muster.node.group.Group;
 import io.muster.node.group.Groups;
 import io.muster.node.relay.Role;
@@ -29,6 +30,8 @@ final class NodeMethods {
                     role == Role.OPERATOR
                             ? Values.result(node.activity())
                             : Status.DENIED.result("only an operator may see a node's activity");
+                case "backup-open", "backup-fetch" ->
+                    role == Role.OPERATOR ? export(call) : Status.DENIED.result("only an operator may take a backup");
                 case "force-recovery" ->
                     role == Role.OPERATOR
                             ? forceRecovery(new ByteReader(bytes, call.argumentsOffset(), call.argumentsLength()))
@@ -38,6 +41,12 @@ final class NodeMethods {
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
         }
+    }
+
+    private byte[] export(CallView call) {
+        ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        Exports exports = new Exports(groups);
+        return call.method().toString().equals("backup-open") ? exports.open(arguments) : exports.fetch(arguments);
     }
 
     private byte[] forceRecovery(ByteReader arguments) {

@@ -21,6 +21,9 @@ public interface LiveObject {
     /** The time asked for through {@link Context#wakeAt} has come. */
     default void onTime(Context context) {}
 
+    /** Adds to the times that it holds: it has a timer, and was restored into a group with another clock. */
+    default void shiftTimes(long millis) {}
+
     /** The state as it is now, whatever calls follow. It must return quickly however large the object is. */
     Saved save();
 

@@ -192,6 +192,14 @@ final class Semaphore implements LiveObject {
     }
 
     @Override
+    public void shiftTimes(long millis) {
+        for (Lease lease : List.copyOf(expiring)) {
+            forget(lease);
+            hold(new Lease(lease.number, lease.permits, Math.max(0, lease.expiry + millis)));
+        }
+    }
+
+    @Override
     public Saved save() {
         Lease[] granted = leases.values().toArray(Lease[]::new);
         Request[] waiting = requests.values().toArray(Request[]::new);

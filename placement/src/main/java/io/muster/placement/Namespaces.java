@@ -101,6 +101,14 @@ final class Namespaces implements LiveObject {
     }
 
     @Override
+    public void shiftTimes(long millis) {
+        byName.replaceAll((name, old) -> {
+            boolean endless = old.expiresAt() == NEVER || old.expiresAt() >= NEVER - Math.max(0, millis);
+            return new Namespace(name, old.generation(), endless ? NEVER : Math.max(0, old.expiresAt() + millis));
+        });
+    }
+
+    @Override
     public Saved save() {
         ByteWriter saved = new ByteWriter().varint(lastGeneration).varint(byName.size());
         byName.values()

@@ -26,16 +26,18 @@ final class Group implements GroupState {
     private final ObjectHost host;
     private final Dispatcher dispatcher;
     private final OwnCalls ownCalls;
+    private final Gate gate;
     private final HotSampler sampler = new HotSampler();
     private final CallRecord record = new CallRecord();
     private final Prefetcher prefetcher = new Prefetcher();
 
-    Group(int start, int end, Types types, Namespaces namespaces) {
+    Group(int start, int end, Types types, Namespaces namespaces, Gate gate) {
         invariant(0 <= start && start < end && end <= Slots.DIRECTORY + 1, "a group owns some slots", start, end);
         this.start = start;
         this.end = end;
         this.types = types;
         this.namespaces = namespaces;
+        this.gate = gate;
         clocks = namespaces.clocks;
         host = new ObjectHost(clocks, namespaces.images);
         ownCalls = new OwnCalls(types, namespaces, host);
@@ -54,7 +56,7 @@ final class Group implements GroupState {
         }
         if (RangeMethods.handles(call)) {
             host.letGo();
-            replies.send(origin, tag, rangeMethods(key).apply(call, replies));
+            replies.send(origin, tag, rangeMethods(key).apply(call, full, replies));
         } else if (call.kind() != CallHeader.UNRECORDED) {
             applyOnce(call, key, origin, tag, full, replies);
         } else if (call.isSystem()) {
@@ -102,8 +104,9 @@ final class Group implements GroupState {
     }
 
     private RangeMethods rangeMethods(long key) {
+        PieceLoader loader = new PieceLoader(start, end, types, namespaces, host);
         return new RangeMethods(
-                namespaces, Slots.ofKey(key), end, new OperatorMethods(types.deployments, ownCalls, end));
+                namespaces, Slots.ofKey(key), end, new OperatorMethods(types.deployments, ownCalls, gate, loader));
     }
 
     /** Returns the object's key, or refuses a call that is not for this group or whose namespace takes none. */
@@ -116,6 +119,9 @@ final class Group implements GroupState {
                 refusal = Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
             } else {
                 refusal = RangeMethods.handles(call) ? null : namespaces.refusal(call.namespace());
+            }
+            if (refusal == null && gate.isClosed()) {
+                refusal = gate.refusal(call);
             }
             if (refusal == null) {
                 return key;
@@ -227,6 +233,9 @@ final class Group implements GroupState {
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
         clocks.advance(elapsedMillis, clusterTime);
+        if (!gate.opensBy(clocks.now)) {
+            return;
+        }
         for (int work = 0; work < WORK_PER_ADVANCE; ) {
             Namespace due = namespaces.nextDue();
             if (due == null || due.scheduledAt > clocks.now) {
@@ -249,24 +258,27 @@ final class Group implements GroupState {
 
     @Override
     public long millisUntilDue() {
+        if (gate.isClosed()) {
+            return gate.millisUntilDue(clocks.now);
+        }
         Namespace due = namespaces.nextDue();
         return due == null ? Long.MAX_VALUE : Math.max(0, due.scheduledAt - clocks.now);
     }
 
     @Override
     public byte @Nullable [] proposeRounds(long term) {
-        return ownCalls.propose(term);
+        return ownCalls.propose(gate.isClosed() ? 0 : term);
     }
 
     @Override
     public void applyRounds(ByteReader rounds, Replies replies) {
-        ownCalls.apply(rounds, true, replies);
+        ownCalls.apply(rounds, !gate.isClosed(), replies);
     }
 
     @Override
     public GroupState splitOff(int slot) {
         invariant(start < slot && slot < end, "a split leaves slots on both sides", start, slot);
-        Group upper = new Group(slot, end, types.copy(), namespaces.splitOff(slot));
+        Group upper = new Group(slot, end, types.copy(), namespaces.splitOff(slot), gate.copy());
         end = slot;
         ownCalls.forgetWhatIsDue();
         host.letGo();
@@ -275,7 +287,15 @@ final class Group implements GroupState {
 
     @Override
     public Image freeze() {
-        return namespaces.images.open(start, end, namespaces, types.deployments::write);
+        return namespaces.images.open(start, end, namespaces, out -> {
+            types.deployments.write(out);
+            gate.write(out);
+        });
+    }
+
+    @Override
+    public boolean isPausedFor(long backup) {
+        return gate.isPausedFor(backup);
     }
 
     @Override

@@ -61,6 +61,11 @@ public interface GroupState {
     /** Gives up the slots from {@code slot} on, with their objects, records and waiters. No image may be open. */
     GroupState splitOff(int slot);
 
+    /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
+    default boolean isPausedFor(long backup) {
+        return false;
+    }
+
     /** Opens an image of the state as it is now, in about constant time. Only one may be open. */
     Image freeze();
 

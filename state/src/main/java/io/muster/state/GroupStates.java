@@ -30,7 +30,8 @@ public final class GroupStates implements GroupState.Factory {
 
     @Override
     public GroupState empty(int start, int end) {
-        return new Group(start, end, new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)));
+        return new Group(
+                start, end, new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)), new Gate());
     }
 
     @Override

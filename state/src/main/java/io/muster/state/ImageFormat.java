@@ -39,7 +39,22 @@ final class ImageFormat {
     /** Straight after the header: a deployed type's name, version, jar, methods and what it is fenced for. */
     static final int TYPE = 9;
 
+    /** After the types: how far a backup's pause or a restore has come. */
+    static final int GATE = 10;
+
     private ImageFormat() {}
+
+    /** Checks how a chunk starts, and returns its entries. */
+    static ByteReader open(byte[] chunk, int index) {
+        ByteReader in = new ByteReader(chunk);
+        long version = in.varint();
+        if (version != VERSION) {
+            throw new MalformedException(
+                    "the image has format " + version + ", but this build reads format " + VERSION);
+        }
+        require(in.varint() == index, "a chunk is missing or out of order");
+        return in;
+    }
 
     static long readNumber(ByteReader in) {
         long number = in.varint();

@@ -28,6 +28,7 @@ final class ImageRestorer implements GroupState.Restorer {
     private final List<SharedResult> results = new ArrayList<>();
     private final List<Unlinked> unlinked = new ArrayList<>();
     private final LongSet alarmNumbers = new LongOpenHashSet();
+    private Gate gate = new Gate();
     private int chunks;
     private int start;
     private int end;
@@ -47,13 +48,7 @@ final class ImageRestorer implements GroupState.Restorer {
 
     @Override
     public void add(byte[] chunk) {
-        ByteReader in = new ByteReader(chunk);
-        long version = in.varint();
-        if (version != ImageFormat.VERSION) {
-            throw new MalformedException(
-                    "the image has format " + version + ", but this build reads format " + ImageFormat.VERSION);
-        }
-        require(in.varint() == chunks, "a chunk is missing or out of order");
+        ByteReader in = ImageFormat.open(chunk, chunks);
         if (chunks++ == 0) {
             readHeader(in);
         }
@@ -61,6 +56,7 @@ final class ImageRestorer implements GroupState.Restorer {
             require(!ended, "it goes on after its end");
             switch (in.u8()) {
                 case ImageFormat.TYPE -> types.deployments.install(OwnType.read(in));
+                case ImageFormat.GATE -> gate = Gate.read(in);
                 case ImageFormat.OBJECT -> readObject(in);
                 case ImageFormat.PART -> readPart(in);
                 case ImageFormat.TIMER -> readTimer(in);
@@ -81,7 +77,7 @@ final class ImageRestorer implements GroupState.Restorer {
         require(ended, "its last chunk is missing");
         unlinked.forEach(this::link);
         require(parkedRecords == 0, "a parked call has no waiter");
-        return new Group(start, end, types, namespaces);
+        return new Group(start, end, types, namespaces, gate);
     }
 
     private void readHeader(ByteReader in) {

@@ -4,6 +4,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** A set of positive numbers that takes room only for its gaps. */
 final class IntervalSet {
@@ -23,6 +25,10 @@ final class IntervalSet {
         lastByFirst.put(
                 below != null && below.getValue() == number - 1 ? below.getKey() : number,
                 lastAbove != null ? lastAbove : number);
+    }
+
+    void forEach(LongConsumer action) {
+        lastByFirst.forEach((first, last) -> LongStream.rangeClosed(first, last).forEach(action));
     }
 
     void copyTo(IntervalSet empty) {

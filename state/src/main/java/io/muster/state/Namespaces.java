@@ -124,6 +124,13 @@ final class Namespaces {
         return upper;
     }
 
+    /** Takes on what a backed-up group had sealed and dropped, and keeps clear of the numbers that its waiters had. */
+    void inherit(Namespaces source) {
+        clocks.nextNumber = Math.max(clocks.nextNumber, source.clocks.nextNumber);
+        source.all().forEach(sealed -> seal(sealed.generation));
+        source.dropped.forEach(generation -> drop(generation, Replies.NONE));
+    }
+
     /** Writes what belongs to no object or client. */
     void write(ByteWriter out) {
         clocks.write(out);

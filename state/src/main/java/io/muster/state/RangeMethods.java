@@ -39,15 +39,15 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
         return call.isSystem() && call.type().is(TYPE);
     }
 
-    byte[] apply(CallView call, Replies replies) {
-        return run(call, replies);
+    byte[] apply(CallView call, boolean full, Replies replies) {
+        return run(call, full, replies);
     }
 
     byte[] read(CallView call) {
-        return run(call, null);
+        return run(call, false, null);
     }
 
-    private byte[] run(CallView call, @Nullable Replies logged) {
+    private byte[] run(CallView call, boolean full, @Nullable Replies logged) {
         String method = call.method().toString();
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
         try {
@@ -55,7 +55,7 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
                 case "seal", "drop" -> retire(method, lastNumber(in), logged);
                 case "list" -> list(number(in), cursor(in), lastNumber(in));
                 case "waiting" -> waiting();
-                default -> others.run(call);
+                default -> others.run(call, full);
             };
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());

@@ -33,8 +33,8 @@ public final class Slots {
             return DIRECTORY;
         }
         String name = call.name().toString();
-        if (!name.matches("[0-9]{1,7}") || Integer.parseInt(name) >= COUNT) {
-            throw new MalformedException("a range call's name must be a slot below " + COUNT);
+        if (!name.matches("[0-9]{1,7}") || Integer.parseInt(name) > DIRECTORY) {
+            throw new MalformedException("a range call's name must be a slot up to " + DIRECTORY);
         }
         return Integer.parseInt(name);
     }

@@ -44,7 +44,8 @@ class RedisCallTest {
         run("SET k 5");
         group.full = true;
 
-        assertThat(group.call(script(generated(2, 1), true, "DEL k", "SET k x"))).isEqualTo(Status.FULL);
+        assertThat(group.call(script(generated(2, 1), true, "DEL k", "SET k x")))
+                .isEqualTo(Status.FULL);
         assertThat(run("SET k x", "INCRBYFLOAT k 0.5", "INCR k", "DEL k", "INCR k"))
                 .matches("-OOM[^-]*-OOM[^-]* :6 :1 -OOM[^-]*");
     }

@@ -59,6 +59,11 @@ final class Snapshots {
         }
     }
 
+    /** A backup cannot wait, as the whole cluster is paused for it. What it displaces is started again later. */
+    void export(Group group, long backup) {
+        start(group, () -> new Export(group, backup, services));
+    }
+
     void cancel(Group group) {
         ImageJob job = jobOf(group);
         if (job != null) {
@@ -173,7 +178,7 @@ final class Snapshots {
         return job == null || job instanceof ImageJob.Digest;
     }
 
-    private @Nullable ImageJob jobOf(Group group) {
+    @Nullable ImageJob jobOf(Group group) {
         return jobs.stream().filter(job -> job.group == group).findFirst().orElse(null);
     }
 

@@ -1,0 +1,154 @@
+package io.muster.cli.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.cli.CommandFailure;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.state.Slots;
+import io.muster.state.Unpacker;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CheckedOutputStream;
+
+/**
+ * A backup on disk: a magic line, the format's number, a label, and then frames. A frame is a group's id, a length, a
+ * slice of that group's image, and a CRC-32C of the whole file so far. The last frame is empty and has no group.
+ */
+final class BackupFile {
+    private static final byte[] MAGIC = "Muster backup\n".getBytes(UTF_8);
+    private static final int FORMAT = 1;
+    private static final int NO_GROUP = -1;
+    private static final int MAX_SLICE_BYTES = 1 << 20;
+
+    /** What a whole file holds. The label tells it from every other backup. */
+    record Summary(String label, long objects) {}
+
+    private BackupFile() {}
+
+    /** Writes a file that takes its name only once it is whole and synced. Thread-safe. */
+    static final class Writer implements Closeable {
+        private final Path file;
+        private final Path partial;
+        private final FileChannel channel;
+        private final CRC32C checksum = new CRC32C();
+        private final DataOutputStream out;
+
+        Writer(Path file, String label) throws IOException {
+            this.file = file.toAbsolutePath();
+            partial = Files.createTempFile(this.file.getParent(), file.getFileName() + ".", ".partial");
+            channel = FileChannel.open(partial, StandardOpenOption.WRITE);
+            out = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
+            out.write(MAGIC);
+            out.writeInt(FORMAT);
+            out.writeUTF(label);
+        }
+
+        synchronized void write(int group, byte[] slice) throws IOException {
+            out.writeInt(group);
+            out.writeInt(slice.length);
+            out.write(slice);
+            out.writeInt((int) checksum.getValue());
+        }
+
+        /** Reads the file back before it replaces an older one. */
+        Summary finish() throws IOException {
+            write(NO_GROUP, new byte[0]);
+            out.flush();
+            channel.force(true);
+            Summary summary = check(partial);
+            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel folder = FileChannel.open(file.getParent())) {
+                folder.force(true);
+            }
+            return summary;
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+            Files.deleteIfExists(partial);
+        }
+    }
+
+    static Summary check(Path file) throws IOException {
+        return read(file, (_, _, _) -> {});
+    }
+
+    /** Hands on no piece before its frame's checksum has been checked. Throws {@link CommandFailure} at any damage. */
+    static Summary read(Path file, Unpacker.Sink sink) throws IOException {
+        CRC32C checksum = new CRC32C();
+        try (DataInputStream in = new DataInputStream(new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file)), checksum))) {
+            if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
+                throw CommandFailure.refused(file + " is not a Muster backup");
+            }
+            int format = in.readInt();
+            if (format != FORMAT) {
+                throw CommandFailure.refused(file + " has format " + format + ", but this build reads format " + FORMAT);
+            }
+            String label = new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
+            return new Summary(label, readFrames(in, checksum, sink));
+        } catch (EOFException e) {
+            throw CommandFailure.refused(file + " is damaged: it is cut short");
+        } catch (MalformedException e) {
+            throw CommandFailure.refused(file + " is damaged: " + e.getMessage());
+        }
+    }
+
+    private static long readFrames(DataInputStream in, CRC32C checksum, Unpacker.Sink sink) throws IOException {
+        record Image(Unpacker unpacker, ByteWriter chunk) {}
+        Map<Integer, Image> images = new TreeMap<>();
+        while (true) {
+            int group = in.readInt();
+            int length = in.readInt();
+            require(length >= 0 && length <= MAX_SLICE_BYTES, "a frame's length is out of range");
+            byte[] slice = new byte[length];
+            in.readFully(slice);
+            require((int) checksum.getValue() == in.readInt(), "a checksum does not match");
+            if (group == NO_GROUP) {
+                require(in.read() < 0, "it goes on after its end");
+                return countObjects(images.values().stream().map(Image::unpacker).toList());
+            }
+            boolean endsChunk = new ByteReader(slice).bool();
+            Image image = images.computeIfAbsent(group, _ -> new Image(new Unpacker(sink), new ByteWriter()));
+            image.chunk.raw(slice, 1, length - 1);
+            if (endsChunk) {
+                image.unpacker.add(image.chunk.take());
+            }
+        }
+    }
+
+    private static long countObjects(List<Unpacker> images) {
+        int covered = 0;
+        for (Unpacker image : images) {
+            require(image.hasEnded() && image.start() == covered, "a group is missing");
+            covered = image.end();
+        }
+        require(covered > Slots.DIRECTORY, "a group is missing");
+        return images.stream().mapToLong(Unpacker::objects).sum();
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new MalformedException(otherwise);
+        }
+    }
+}

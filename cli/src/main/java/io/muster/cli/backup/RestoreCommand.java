@@ -1,0 +1,86 @@
+package io.muster.cli.backup;
+
+import io.muster.cli.ClusterOptions;
+import io.muster.cli.CommandFailure;
+import io.muster.cli.Ranges;
+import io.muster.client.DidNotHappenException;
+import io.muster.client.Muster;
+import io.muster.state.Slots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** Closes every group, loads them all, and only then opens any: so a group that serves proves the restore whole. */
+@Command(name = "restore", description = "Loads a backup into a new, empty cluster of any size. If it is interrupted, run it again.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE", description = "From `muster backup`.")
+    private Path file = Path.of("");
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        BackupFile.Summary backup = BackupFile.check(file);
+        try (Muster muster = cluster.client().connect()) {
+            Ranges ranges = new Ranges(muster);
+            List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
+            requireFit(groups, backup);
+            if (groups.stream().anyMatch(RestoreCommand::isFinished)) {
+                groups.forEach(group -> ranges.change(List.of(group), "restore-finish", group.number("attempt")));
+            } else {
+                load(ranges, groups, backup);
+            }
+        }
+        System.out.println("Restored " + backup.objects() + " objects.");
+        return 0;
+    }
+
+    private static void requireFit(List<Ranges.Answer> groups, BackupFile.Summary backup) {
+        if (groups.stream().allMatch(RestoreCommand::isFinished)
+                || groups.stream().anyMatch(group -> isUntouched(group) && !group.is("empty"))) {
+            throw CommandFailure.refused("the cluster is not empty: restore into a new one");
+        }
+        if (groups.stream().anyMatch(group -> !isUntouched(group) && !group.text("backup").equals(backup.label()))) {
+            throw CommandFailure.refused("the cluster holds part of another backup: restore that one, or use a new cluster");
+        }
+    }
+
+    private void load(Ranges ranges, List<Ranges.Answer> groups, BackupFile.Summary backup) throws IOException {
+        // Above every earlier attempt, and unlike one that another command is making now.
+        long attempt = groups.stream().mapToLong(group -> group.number("attempt")).max().orElse(0)
+                + ThreadLocalRandom.current().nextLong(1, 1L << 40);
+        Loading loading = new Loading(ranges, begin(ranges, groups, attempt, backup), attempt);
+        if (!BackupFile.read(file, loading).equals(backup)) {
+            throw CommandFailure.refused(file + " changed while it was read: restore into a new cluster");
+        }
+        loading.flush();
+        ranges.change(groups, "restore-finish", attempt);
+    }
+
+    private static List<Ranges.Answer> begin(Ranges ranges, List<Ranges.Answer> groups, long attempt, BackupFile.Summary backup) {
+        try {
+            return ranges.change(groups, "restore-begin", attempt, backup.label());
+        } catch (CompletionException e) {
+            // A client wrote first. The cluster is its own, so the groups that did close must open again.
+            if (e.getCause() instanceof DidNotHappenException && groups.stream().allMatch(RestoreCommand::isUntouched)) {
+                ranges.change(groups, "restore-cancel", attempt);
+            }
+            throw e;
+        }
+    }
+
+    private static boolean isUntouched(Ranges.Answer group) {
+        return group.text("stage").equals("NONE");
+    }
+
+    private static boolean isFinished(Ranges.Answer group) {
+        return group.text("stage").equals("FINISHED");
+    }
+}

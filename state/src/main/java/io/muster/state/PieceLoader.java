@@ -1,0 +1,156 @@
+package io.muster.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.Context;
+import io.muster.objects.LiveObject;
+import io.muster.objects.ObjectType;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.MalformedException;
+import java.util.Objects;
+
+/** Adds an {@link Unpacker}'s pieces to a group. Loading them all again, after an interruption, gives the same data. */
+record PieceLoader(int start, int end, Types types, Namespaces namespaces, ObjectHost host) {
+    /** Whether the group holds nothing that a restore could collide with. */
+    boolean isEmpty() {
+        long ownObjects = start == Slots.DIRECTORY ? 1 : 0;
+        if (namespaces.objectCount() > ownObjects || !types.deployments.isEmpty()) {
+            return false;
+        }
+        boolean[] used = {false};
+        for (Namespace space : namespaces.all()) {
+            space.objects.forEach(
+                    (object, _) -> used[0] |= !object.live.type().name().equals(Gate.CLUSTER_TYPE));
+            space.clients.table.forEach((client, _) -> used[0] |= !client.isGenerated());
+        }
+        return !used[0];
+    }
+
+    void load(byte[] batch) {
+        ByteReader piece = new ByteReader(batch);
+        try {
+            for (ByteReader in = new ByteReader(batch); in.hasMore(); ) {
+                int slot = in.upTo(Slots.DIRECTORY);
+                int slots = in.upTo(Slots.COUNT);
+                int length = in.count();
+                piece.wrap(batch, in.skip(length), length);
+                if (slot < end && slot + slots > start) {
+                    load(slot, piece);
+                }
+            }
+        } catch (MalformedException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new MalformedException("loading threw " + e.getClass().getName());
+        } finally {
+            host.letGo();
+        }
+    }
+
+    private void load(int slot, ByteReader in) {
+        int tag = in.u8();
+        if (tag == ImageFormat.HEADER) {
+            in.varint();
+            in.varint();
+            Namespaces source = new Namespaces(new Clocks(1));
+            source.restore(in);
+            namespaces.inherit(source);
+        } else if (tag == ImageFormat.TYPE) {
+            types.deployments.install(OwnType.read(in));
+        } else {
+            long generation = ImageFormat.readNumber(in);
+            if (namespaces.refusal(generation) != null) {
+                return; // Its drop had begun, and the directory will finish it.
+            }
+            Namespace space = namespaces.change(generation);
+            if (tag == ImageFormat.OBJECT) {
+                loadObject(space, slot, in);
+            } else {
+                loadClient(space, slot, tag, in);
+            }
+        }
+    }
+
+    private void loadObject(Namespace space, int slot, ByteReader in) {
+        byte[] typeName = in.blob();
+        byte[] name = in.blob();
+        long key = slot == Slots.DIRECTORY
+                ? Slots.keyIn(slot, name, 0, name.length)
+                : Slots.keyOfName(name, 0, name.length);
+        ImageFormat.require(start <= Slots.ofKey(key) && Slots.ofKey(key) < end, "an object is in the wrong slot");
+        StoredObject found = space.objects.find(key, name, 0, name.length);
+        if (in.bool()) {
+            if (found != null) {
+                host.delete(space, key, found, Replies.NONE);
+            }
+            ObjectType type = types.named(typeName, 0, typeName.length);
+            if (type == null) {
+                throw new MalformedException("there is no type '" + new String(typeName, UTF_8) + "'");
+            }
+            found = new StoredObject(name, type.create());
+            namespaces.images.markNew(found);
+            space.objects.add(key, found);
+        }
+        StoredObject object = Objects.requireNonNull(found);
+        int length = in.count();
+        ByteReader part = new ByteReader(in.array(), in.skip(length), length);
+        boolean last = in.bool();
+        host.change(space, key, object, Replies.NONE, context -> {
+            object.live.restore(part);
+            if (last) {
+                settle(object.live, in, context);
+            }
+        });
+        if (last && object.live instanceof OwnObject own && own.isBlank()) {
+            host.delete(space, key, object, Replies.NONE);
+        }
+    }
+
+    /** Moves a whole object on to this group's clock, and withdraws the calls that were waiting on it. */
+    private static void settle(LiveObject object, ByteReader in, Context context) {
+        long timer = in.signed();
+        long shift = context.now() - in.varint();
+        if (timer >= 0) {
+            object.shiftTimes(shift);
+            context.wakeAt(Math.max(0, timer + shift));
+        }
+        if (object instanceof OwnObject own) {
+            own.forgetCalls();
+            return;
+        }
+        for (int left = in.count(); left > 0; left--) {
+            object.withdraw(in.varint(), context);
+        }
+    }
+
+    private void loadClient(Namespace space, int slot, int tag, ByteReader in) {
+        Clients clients = space.clients;
+        int kind = in.upTo(CallHeader.KIND_MASK);
+        byte[] name = in.blob();
+        Client client = clients.find(kind, name);
+        if (client == null) {
+            client = new Client(kind, name);
+            clients.add(client);
+        }
+        namespaces.images.beforeChange(space.generation, client);
+        long number = ImageFormat.readNumber(in);
+        CallRecord record = new CallRecord();
+        if (tag == ImageFormat.CLIENT) {
+            client.floor = Math.max(client.floor, number);
+            client.records.dropBelow(client.floor, clients.results);
+        } else if (number >= client.floor && !client.records.find(number, record)) {
+            record.sequence = number;
+            record.fingerprint = in.i64();
+            record.slot = Math.max(slot, start);
+            int form = in.upTo(CallRecord.SHARED);
+            if (form == CallRecord.SHARED) {
+                record.setResult(in.blob(), clients.results);
+            } else {
+                record.set(form, in.signed(), null);
+            }
+            client.records.add(record);
+        }
+        clients.table.reweigh(client.key, client);
+    }
+}

@@ -1,0 +1,116 @@
+package io.muster.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Pauses, and images taken apart and loaded into groups of other shapes. */
+class RestoreTest {
+    private final Replica source = new Replica();
+    private final Replica target = new Replica();
+
+    private static Object range(Replica replica, String method, Object... arguments) {
+        return replica.call(Caller.logged().call("$range", Integer.toString(replica.state.start()), method, arguments));
+    }
+
+    private static byte[] piecesOf(GroupState... states) {
+        ByteWriter batch = new ByteWriter();
+        for (GroupState state : states) {
+            Unpacker unpacker = new Unpacker((_, _, piece) -> batch.raw(piece.array(), 0, piece.size()));
+            Replica.drain(state.freeze()).forEach(unpacker::add);
+        }
+        return batch.toArray();
+    }
+
+    private void restore(GroupState... states) {
+        range(target, "restore-begin", 1, "b");
+        assertThat(range(target, "restore-load", 1, 1, piecesOf(states), true)).isInstanceOf(Map.class);
+        range(target, "restore-finish", 1);
+        assertThat(target.restored().digest()).isEqualTo(target.digest());
+    }
+
+    @Test
+    void aPauseLiftsByItselfAndThenDoesNotCountAsHeld() {
+        range(source, "pause", 7);
+        Replica restarted = source.restored();
+        assertThat(restarted.call(Caller.named("ada", 1).add("n"))).isEqualTo(Status.LATER);
+        assertThat(restarted.counter("n")).isEqualTo(0L);
+        assertThat(range(restarted, "pause", 8)).isEqualTo(Status.FAILED);
+        restarted.idle();
+        range(restarted, "pause", 7);
+        assertThat(restarted.call(Caller.named("ada", 1).add("n"))).isEqualTo(1L);
+        assertThat(range(restarted, "resume", 7)).isEqualTo(Map.of("end", (long) Slots.COUNT, "held", false));
+    }
+
+    @Test
+    void leasesKeepTheirTimeLeftAndWaitersAreWithdrawn() {
+        source.pass(1_000_000);
+        source.call(Caller.generated(1, 1).call("semaphore", "s", "init", 3));
+        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", 2, 500));
+        source.send(Caller.generated(2, 1).call("semaphore", "s", "acquire", 2));
+        source.send(Caller.generated(3, 1).call("semaphore", "s", "acquire", 1));
+        source.pass(100);
+        restore(source.state);
+        CallView available = Caller.reader().call("semaphore", "s", "available");
+        target.pass(399);
+        assertThat(target.call(available)).isEqualTo(1L);
+        target.pass(1);
+        assertThat(target.call(available)).isEqualTo(3L);
+    }
+
+    @Test
+    void twoGroupsMergeWithTheirRecordsFloorsAndDrops() {
+        Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
+        String low = Replica.nameIn(false, "n");
+        String high = Replica.nameIn(true, "n");
+        source.call(Caller.named("ada", 1).add(low));
+        upper.call(Caller.named("ada", 2).floor(2).add(high));
+        source.call(Caller.step("ada", "once").add(low));
+        source.call(Caller.named("bob", 1).in(5).add(low));
+        upper.range("drop", 5);
+        restore(source.state, upper.state);
+        assertThat(target.call(Caller.named("ada", 1).add(low))).isEqualTo(Status.SUPERSEDED);
+        assertThat(target.call(Caller.named("ada", 2).add(high))).isEqualTo(1L);
+        assertThat(target.call(Caller.step("ada", "once").add(low))).isEqualTo(2L);
+        assertThat(target.call(Caller.named("bob", 1).in(5).add(low))).isEqualTo(Status.NO_NAMESPACE);
+        assertThat(target.counter(low)).isEqualTo(2L);
+    }
+
+    @Test
+    void aLoadSurvivesRepeatsASplitAndASecondAttempt() {
+        String name = Replica.nameIn(true, "q");
+        for (int i = 1; i <= 5; i++) {
+            source.call(Caller.generated(1, i).call("queue", name, "put", new byte[100_000]));
+        }
+        byte[] pieces = piecesOf(source.state);
+        byte[] head = Arrays.copyOf(pieces, 1000);
+        byte[] tail = Arrays.copyOfRange(pieces, 1000, pieces.length);
+        range(target, "restore-begin", 1, "b");
+        range(target, "restore-load", 1, 1, pieces, true);
+        assertThat(range(target, "restore-begin", 2, "other")).isEqualTo(Status.FAILED);
+        range(target, "restore-begin", 2, "b");
+        assertThat(range(target, "restore-finish", 1)).isEqualTo(Status.FAILED);
+        range(target, "restore-load", 2, 1, head, false);
+        Replica child = new Replica(target.state.splitOff(Slots.COUNT / 2)).restored();
+        range(child, "restore-load", 2, 1, head, false);
+        range(child, "restore-load", 2, 2, tail, true);
+        CallView size = Caller.reader().call("queue", name, "size");
+        assertThat(child.call(size)).isEqualTo(Status.FAILED);
+        assertThat(child.call(Caller.generated(1, 1).call("queue", name, "poll")))
+                .isEqualTo(Status.LATER);
+        range(child, "restore-finish", 2);
+        assertThat(child.call(size)).isEqualTo(5L);
+    }
+
+    @Test
+    void aGroupWithDataRefusesToBegin() {
+        target.call(Caller.generated(1, 1).add("n"));
+        assertThat(range(target, "restore-begin", 1, "b")).isEqualTo(Status.FAILED);
+        assertThat(target.counter("n")).isEqualTo(1L);
+    }
+}
