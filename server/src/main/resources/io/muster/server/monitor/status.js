@@ -22,7 +22,7 @@ const svg = (tag, attributes, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 const badge = (state) => html("span", { class: `badge ${state}` }, state);
 const objectName = (row) =>
-  html("span", {}, html("bdi", { class: "quiet" }, row.namespace ? `${row.namespace} /` : ""), html("bdi", {}, row.name));
+  html("span", {}, html("bdi", { class: "quiet" }, row.namespace ? `${row.namespace} /` : ""), " ", html("bdi", {}, row.name));
 
 /** A column is its heading, its class, and a function from a row to its cell. */
 function table(id, rows, whenEmpty, columns) {
