@@ -122,6 +122,14 @@ def everyday_use(port):
     assert (client.exists("left"), client.exists("right"), client.exists("big")) == (0, 0, 1)
 
 
+def orders_by_key_when_asked(port):
+    client = redis.Redis(port=port, single_connection_client=True)
+    assert client.execute_command("MUSTER.ORDER", "KEY") == b"OK"
+    keys = [random.randrange(200) for _ in range(3000)]
+    client.connection.send_packed_command(client.connection.pack_commands([("INCR", f"own{key}") for key in keys]))
+    assert [client.connection.read_response() for _ in keys] == [keys[: i + 1].count(k) for i, k in enumerate(keys)]
+
+
 def keeps_order_across_keys(port):
     """A reader that asks for the later key first can never see it ahead."""
     writer = redis.Connection(port=port)

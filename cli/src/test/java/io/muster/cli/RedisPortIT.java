@@ -65,7 +65,7 @@ class RedisPortIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"agrees_with_redis", "everyday_use", "keeps_order_across_keys"})
+    @ValueSource(strings = {"agrees_with_redis", "everyday_use", "keeps_order_across_keys", "orders_by_key_when_asked"})
     void redisPy(String check) throws Exception {
         assertThat(Manual.run(PYTHON, "src/test/python/redis_checks.py", check, port))
                 .isEmpty();

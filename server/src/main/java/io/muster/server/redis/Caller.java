@@ -46,6 +46,13 @@ final class Caller implements Connection {
         session = host.relay().openTrusted(this, role);
     }
 
+    /** Another caller, for commands on objects, which need no more than a client's role. */
+    Caller sibling() {
+        Caller sibling = new Caller(host, afterAnswer);
+        sibling.actAs(Role.CLIENT);
+        return sibling;
+    }
+
     boolean isBusy() {
         return underWay != null;
     }

@@ -2,6 +2,7 @@ package io.muster.server.redis;
 
 import io.muster.objects.redis.RedisError;
 import io.muster.objects.redis.Resp;
+import io.muster.objects.redis.Scalars;
 import io.muster.objects.redis.Script;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -11,14 +12,17 @@ import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one client's commands in order. Calls that are under way together may take effect in any order, so only one
- * is: it carries all the commands that are next in line for the same slot.
+ * is: it carries all the commands that are next in line for the same slot. A client that needs order only
+ * for each key can say so, and then commands on different slots go together.
  */
 final class Conversation {
     private static final int MAX_RUN_COMMANDS = 256;
@@ -26,14 +30,17 @@ final class Conversation {
 
     private final String clusterId;
     private final Caller caller;
+    private final Lanes lanes;
     private final Formalities formalities;
     private final Deque<Request> queue = new ArrayDeque<>();
     private @Nullable Transaction transaction;
     private long queuedBytes;
+    private boolean ordersByKey;
     private boolean hasQuit;
 
     Conversation(RedisPort port, Caller caller, ByteWriter replies, Runnable onAuthenticated) {
         this.caller = caller;
+        lanes = new Lanes(caller, replies);
         clusterId = port.clusterId();
         formalities = new Formalities(port.authenticate(), replies, role -> {
             caller.actAs(role);
@@ -49,11 +56,16 @@ final class Conversation {
     /** Answers or sends off what is next. Returns false if there is nothing that it can do now. */
     boolean step() {
         Request next = queue.peek();
-        if (next == null || caller.isBusy() || hasQuit) {
+        if (next == null || isBusy() || hasQuit) {
             return false;
         }
         if (next.step != null && transaction == null && isAuthenticated()) {
-            sendRun(next);
+            int apart = ordersByKey ? countOnDifferentSlots() : 0;
+            if (apart > 1) {
+                sendTogether(apart);
+            } else {
+                sendRun(next);
+            }
             return true;
         }
         try {
@@ -73,7 +85,7 @@ final class Conversation {
     }
 
     boolean isIdle() {
-        return queue.isEmpty() && !caller.isBusy();
+        return queue.isEmpty() && !isBusy();
     }
 
     boolean hasQuit() {
@@ -85,12 +97,17 @@ final class Conversation {
     }
 
     long heldBytes() {
-        return queuedBytes + (transaction == null ? 0 : transaction.weight());
+        return queuedBytes + lanes.heldBytes() + (transaction == null ? 0 : transaction.weight());
     }
 
     void close() {
         hasQuit = true;
         caller.close();
+        lanes.close();
+    }
+
+    private boolean isBusy() {
+        return caller.isBusy() || lanes.isBusy();
     }
 
     private void answer(Request request) {
@@ -118,9 +135,22 @@ final class Conversation {
         } else if (request.keyword.equals(AnyCall.KEYWORD)) {
             formalities.requireAuthentication();
             new AnyCall(request, clusterId).send(caller, reply());
+        } else if (request.keyword.equals("muster.order")) {
+            chooseOrder(request);
         } else {
             formalities.answer(request);
         }
+    }
+
+    private void chooseOrder(Request request) {
+        request.needWords(2, 2);
+        formalities.requireAuthentication();
+        ordersByKey = switch (Scalars.keyword(request.words[1])) {
+            case "key" -> true;
+            case "all" -> false;
+            default -> throw RedisError.syntax();
+        };
+        reply().ok();
     }
 
     private void begin(Request request) {
@@ -150,10 +180,10 @@ final class Conversation {
             reply().array(0);
             return;
         }
-        send(new Script(reply().version(), true, steps), (status, result) -> {
+        send(caller, new Script(reply().version(), true, steps), (status, result) -> {
             if (status == Status.OK) {
                 reply().array(steps.size());
-                copyReplies(result);
+                copyReplies(result, reply());
             } else {
                 reply().error(AnyCall.failure(status, result));
             }
@@ -171,9 +201,9 @@ final class Conversation {
             }
             steps.add(request.step);
         }
-        send(new Script(reply().version(), false, steps), (status, result) -> {
+        send(caller, new Script(reply().version(), false, steps), (status, result) -> {
             if (status == Status.OK) {
-                for (long ran = copyReplies(result); ran > 0; ran--) {
+                for (long ran = copyReplies(result, reply()); ran > 0; ran--) {
                     take();
                 }
                 return;
@@ -185,7 +215,38 @@ final class Conversation {
         });
     }
 
-    private void send(Script script, BiConsumer<Status, ByteReader> answer) {
+    private int countOnDifferentSlots() {
+        Set<Integer> slots = new HashSet<>();
+        int weight = 0;
+        for (Request request : queue) {
+            weight += request.weight;
+            if (request.step == null
+                    || slots.size() == Lanes.MAX
+                    || weight > MAX_RUN_BYTES
+                    || !slots.add(request.slot)) {
+                break;
+            }
+        }
+        return slots.size();
+    }
+
+    private void sendTogether(int count) {
+        for (int i = 0; i < count; i++) {
+            Lanes.Lane lane = lanes.add();
+            Resp reply = new Resp(lane.reply(), reply().version());
+            Script script = new Script(reply.version(), false, List.of(Objects.requireNonNull(take().step)));
+            send(lane.caller(), script, (status, result) -> {
+                if (status == Status.OK) {
+                    copyReplies(result, reply);
+                } else {
+                    reply.error(AnyCall.failure(status, result));
+                }
+                lane.done().run();
+            });
+        }
+    }
+
+    private static void send(Caller caller, Script script, BiConsumer<Status, ByteReader> answer) {
         caller.call(
                 out -> {
                     caller.writeHeader(out, script.onlyReads(), CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT);
@@ -196,9 +257,9 @@ final class Conversation {
     }
 
     /** Returns how many commands ran. */
-    private long copyReplies(ByteReader result) {
+    private static long copyReplies(ByteReader result, Resp reply) {
         List<?> parts = (List<?>) Objects.requireNonNull(Values.read(result));
-        reply().out().raw((byte[]) parts.getLast());
+        reply.out().raw((byte[]) parts.getLast());
         return (Long) parts.getFirst();
     }
 

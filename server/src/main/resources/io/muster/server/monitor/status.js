@@ -33,7 +33,7 @@ function table(id, rows, whenEmpty, columns) {
 
 function chart(id, view, series, format) {
   const width = part(id).clientWidth;
-  const seconds = view.history.length * view.period_seconds > 60 ? 300 : 60;
+  const seconds = 60 * Math.max(1, Math.ceil((view.history.length * view.period_seconds) / 60));
   const highest = Math.max(...series.flatMap((name) => view.history.map((period) => period[name] ?? 0)), 0) || 1;
   const magnitude = 10 ** Math.floor(Math.log10(highest));
   const ceiling = magnitude * [1, 2, 4, 6, 8, 10].find((step) => step * magnitude >= highest);
