@@ -1,7 +1,7 @@
 package io.muster.cli;
 
-import io.muster.cli.backup.RestoreCommand;
 import io.muster.cli.backup.BackupCommand;
+import io.muster.cli.backup.RestoreCommand;
 import io.muster.cli.faults.FaultsCommand;
 import io.muster.cli.forest.DemoCommand;
 import io.muster.cli.forest.ForestCommand;

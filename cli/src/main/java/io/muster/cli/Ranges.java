@@ -44,7 +44,8 @@ public record Ranges(Muster muster) {
         List<CompletableFuture<List<Answer>>> walks = groups.stream()
                 .map(group -> changeAsync(group.start(), group.end(), method, arguments))
                 .toList();
-        CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new)).join(); // Even if one fails, all have ended.
+        CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new))
+                .join(); // Even if one fails, all have ended.
         return walks.stream().flatMap(walk -> walk.join().stream()).toList();
     }
 

@@ -48,7 +48,8 @@ class BackupIT {
 
     /** Adds 1 to its counters in turn, so at any one instant they fall by at most 1 from the first to the last. */
     private static void step(Muster muster, int worker, long step) {
-        assertThat(muster.counter(worker + "/" + step % COUNTERS).getAndIncrement()).isEqualTo(step / COUNTERS);
+        assertThat(muster.counter(worker + "/" + step % COUNTERS).getAndIncrement())
+                .isEqualTo(step / COUNTERS);
     }
 
     private static Muster worker(LocalCluster cluster, int worker) {
@@ -74,10 +75,13 @@ class BackupIT {
         try (LocalCluster cluster = LocalCluster.create(folder.resolve("old"), 3);
                 Muster muster = cluster.client().connect();
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            shellOf(cluster).run("deploy", UserJars.ledger(folder, "ledger", "return total += amount;")).succeeds();
+            shellOf(cluster)
+                    .run("deploy", UserJars.ledger(folder, "ledger", "return total += amount;"))
+                    .succeeds();
             fill(cluster, muster);
             AtomicBoolean going = new AtomicBoolean(true);
-            List<AtomicLong> done = Stream.generate(AtomicLong::new).limit(WORKERS).toList();
+            List<AtomicLong> done =
+                    Stream.generate(AtomicLong::new).limit(WORKERS).toList();
             List<Future<?>> workers = IntStream.range(0, WORKERS)
                     .<Future<?>>mapToObj(index -> threads.submit(() -> {
                         try (Muster own = worker(cluster, index)) {
@@ -89,7 +93,10 @@ class BackupIT {
                     }))
                     .toList();
             try {
-                Patience.await(Duration.ofSeconds(30), Duration.ofMillis(10), () -> done.stream().allMatch(count -> count.get() > COUNTERS));
+                Patience.await(
+                        Duration.ofSeconds(30),
+                        Duration.ofMillis(10),
+                        () -> done.stream().allMatch(count -> count.get() > COUNTERS));
                 doneBefore = done.stream().mapToLong(AtomicLong::get).toArray();
                 assertThat(runManual(cluster, "backup").succeeds()).startsWith("Backed up");
             } finally {
@@ -141,10 +148,15 @@ class BackupIT {
     private static void checkWorker(LocalCluster cluster, int index) {
         try (Muster reader = cluster.client().namespace("run").connect();
                 Muster rerun = worker(cluster, index)) {
-            long[] counts = IntStream.range(0, COUNTERS).mapToLong(i -> reader.counter(index + "/" + i).get()).toArray();
+            long[] counts = IntStream.range(0, COUNTERS)
+                    .mapToLong(i -> reader.counter(index + "/" + i).get())
+                    .toArray();
             long steps = LongStream.of(counts).sum();
             assertThat(steps).isGreaterThanOrEqualTo(doneBefore[index]);
-            assertThat(counts).isEqualTo(IntStream.range(0, COUNTERS).mapToLong(i -> Math.ceilDiv(steps - i, COUNTERS)).toArray());
+            assertThat(counts)
+                    .isEqualTo(IntStream.range(0, COUNTERS)
+                            .mapToLong(i -> Math.ceilDiv(steps - i, COUNTERS))
+                            .toArray());
             LongStream.range(0, steps + COUNTERS).forEach(step -> step(rerun, index, step));
             assertThat(reader.counter(index + "/0").get()).isEqualTo(counts[0] + 1);
         }
@@ -153,7 +165,8 @@ class BackupIT {
     private static void checkTheRest(LocalCluster cluster) {
         try (Muster muster = cluster.client().connect();
                 Muster ada = cluster.client().clientName("ada").connect()) {
-            assertThat(Arrays.equals((byte[]) muster.value("large").get(), LARGE)).isTrue();
+            assertThat(Arrays.equals((byte[]) muster.value("large").get(), LARGE))
+                    .isTrue();
             assertThat(muster.map("wide").size()).isEqualTo(FILLERS);
             assertThat(muster.object(Ledger.class, "book").proxy().add(1)).isEqualTo(8);
             muster.queue("jobs").put("first");
@@ -161,9 +174,14 @@ class BackupIT {
             assertThat(ada.resume().orElseThrow()).containsExactly(42);
             assertThat(ada.counter("ada").getAndIncrement()).isEqualTo(1);
             assertThat(muster.counter("ada").get()).isEqualTo(2);
-            assertThat(muster.namespaces().list()).extracting(Namespace::generation).containsExactly(oldRun.generation());
+            assertThat(muster.namespaces().list())
+                    .extracting(Namespace::generation)
+                    .containsExactly(oldRun.generation());
             assertThat(muster.namespaces().create("gone").generation()).isEqualTo(3);
-            assertThatThrownBy(() -> cluster.client().namespace(oldRun).deadline(Duration.ofSeconds(2)).connect())
+            assertThatThrownBy(() -> cluster.client()
+                            .namespace(oldRun)
+                            .deadline(Duration.ofSeconds(2))
+                            .connect())
                     .isInstanceOf(MusterException.class)
                     .hasMessageContaining("cluster");
         }
@@ -176,7 +194,8 @@ class BackupIT {
             Shell shell = shellOf(cluster);
             byte[] bytes = Files.readAllBytes(file);
             Path damaged = folder.resolve("damaged");
-            shell.run("restore", Files.write(damaged, Arrays.copyOf(bytes, bytes.length - 12))).fails(1, "cut short");
+            shell.run("restore", Files.write(damaged, Arrays.copyOf(bytes, bytes.length - 12)))
+                    .fails(1, "cut short");
             bytes[bytes.length / 2] ^= 1;
             shell.run("restore", Files.write(damaged, bytes)).fails(1, "damaged");
             shell.run("restore", Files.writeString(damaged, "notes")).fails(1, "not a Muster backup");
@@ -184,8 +203,11 @@ class BackupIT {
 
             Ranges ranges = new Ranges(muster);
             try (Shell.Started _ = shell.start("restore", file)) {
-                assertThat(Patience.await(Duration.ofSeconds(60), Duration.ZERO, () -> ranges.read(0, Slots.COUNT, "restore-status").stream()
-                                .anyMatch(group -> group.text("stage").equals("LOADING"))))
+                assertThat(Patience.await(
+                                Duration.ofSeconds(60),
+                                Duration.ZERO,
+                                () -> ranges.read(0, Slots.COUNT, "restore-status").stream()
+                                        .anyMatch(group -> group.text("stage").equals("LOADING"))))
                         .isTrue();
             }
             shell.run("call map wide size").fails(1, "being restored");

@@ -127,7 +127,7 @@ final class Namespaces {
     /** Takes on what a backed-up group had sealed and dropped, and keeps clear of the numbers that its waiters had. */
     void inherit(Namespaces source) {
         clocks.nextNumber = Math.max(clocks.nextNumber, source.clocks.nextNumber);
-        source.all().forEach(sealed -> seal(sealed.generation));
+        source.all().forEach(space -> seal(space.generation));
         source.dropped.forEach(generation -> drop(generation, Replies.NONE));
     }
 

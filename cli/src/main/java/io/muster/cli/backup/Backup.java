@@ -50,11 +50,13 @@ final class Backup implements AutoCloseable {
 
     Taken writeTo(Path file) throws IOException {
         Ranges ranges = new Ranges(muster.withDeadline(PAUSE_DEADLINE));
-        // All that can be slow comes before the pause: finding the groups, connecting, and a first trip through each log.
+        // All that can be slow comes before the pause: finding the groups, connecting, and a first trip through each
+        // log.
         List<Ranges.Answer> groups = new Ranges(muster).read(0, Slots.DIRECTORY + 1, "types");
         groups.forEach(group -> sources.put(group.start(), connectToPrimary(group.start())));
         ranges.change(groups, "resume", -id); // Not its own id, or a late copy could end the pause.
-        try (BackupFile.Writer writer = new BackupFile.Writer(file, muster.clusterId().orElseThrow() + "/" + id)) {
+        try (BackupFile.Writer writer =
+                new BackupFile.Writer(file, muster.clusterId().orElseThrow() + "/" + id)) {
             Instant began = Instant.now();
             Instant instant = freeze(ranges, groups);
             Duration pause = Duration.between(began, Instant.now());
@@ -69,14 +71,21 @@ final class Backup implements AutoCloseable {
         if (address == null) {
             throw CommandFailure.noAnswer("group " + group + " has no primary");
         }
-        return nodes.computeIfAbsent(address, _ -> clients.get().addresses(address).pinned().deadline(Duration.ofSeconds(5)).connect());
+        return nodes.computeIfAbsent(
+                address,
+                _ -> clients.get()
+                        .addresses(address)
+                        .pinned()
+                        .deadline(Duration.ofSeconds(5))
+                        .connect());
     }
 
     private Instant freeze(Ranges ranges, List<Ranges.Answer> groups) {
         Instant instant;
         List<Ranges.Answer> resumed;
         try {
-            List<CompletableFuture<Void>> opened = groups.stream().map(group -> pauseAndOpen(ranges, group)).toList();
+            List<CompletableFuture<Void>> opened =
+                    groups.stream().map(group -> pauseAndOpen(ranges, group)).toList();
             CompletableFuture.allOf(opened.toArray(CompletableFuture<?>[]::new)).join();
             instant = Instant.now();
         } finally {
@@ -102,7 +111,8 @@ final class Backup implements AutoCloseable {
     private void fetchAll(BackupFile.Writer writer) {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             sources.entrySet().stream()
-                    .map(source -> CompletableFuture.runAsync(() -> fetch(source.getValue(), source.getKey(), writer), threads))
+                    .map(source -> CompletableFuture.runAsync(
+                            () -> fetch(source.getValue(), source.getKey(), writer), threads))
                     .toList()
                     .forEach(CompletableFuture::join);
         }

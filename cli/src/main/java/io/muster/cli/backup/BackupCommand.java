@@ -37,7 +37,11 @@ public final class BackupCommand implements Callable<Integer> {
             Backup.Taken taken = take(muster);
             System.out.printf(
                     "Backed up %d objects as of %s to %s (%d bytes). Changes were paused for %d ms.%n",
-                    taken.objects(), taken.instant(), file, Files.size(file), taken.pause().toMillis());
+                    taken.objects(),
+                    taken.instant(),
+                    file,
+                    Files.size(file),
+                    taken.pause().toMillis());
         }
         return 0;
     }
@@ -50,7 +54,9 @@ public final class BackupCommand implements Callable<Integer> {
                 return backup.writeTo(file);
             } catch (CompletionException | MusterException | CommandFailure e) {
                 Throwable cause = e instanceof CompletionException ? Objects.requireNonNull(e.getCause()) : e;
-                boolean passing = cause instanceof MusterException call ? call.status() != Status.DENIED : cause instanceof CommandFailure;
+                boolean passing = cause instanceof MusterException call
+                        ? call.status() != Status.DENIED
+                        : cause instanceof CommandFailure;
                 if (!passing || attempt == ATTEMPTS) {
                     throw e;
                 }

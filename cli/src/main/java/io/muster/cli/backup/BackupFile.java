@@ -56,7 +56,8 @@ final class BackupFile {
             this.file = file.toAbsolutePath();
             partial = Files.createTempFile(this.file.getParent(), file.getFileName() + ".", ".partial");
             channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-            out = new DataOutputStream(new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
+            out = new DataOutputStream(
+                    new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
             out.write(MAGIC);
             out.writeInt(FORMAT);
             out.writeUTF(label);
@@ -96,13 +97,15 @@ final class BackupFile {
     /** Hands on no piece before its frame's checksum has been checked. Throws {@link CommandFailure} at any damage. */
     static Summary read(Path file, Unpacker.Sink sink) throws IOException {
         CRC32C checksum = new CRC32C();
-        try (DataInputStream in = new DataInputStream(new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file)), checksum))) {
+        try (DataInputStream in = new DataInputStream(
+                new CheckedInputStream(new BufferedInputStream(Files.newInputStream(file)), checksum))) {
             if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
                 throw CommandFailure.refused(file + " is not a Muster backup");
             }
             int format = in.readInt();
             if (format != FORMAT) {
-                throw CommandFailure.refused(file + " has format " + format + ", but this build reads format " + FORMAT);
+                throw CommandFailure.refused(
+                        file + " has format " + format + ", but this build reads format " + FORMAT);
             }
             String label = new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
             return new Summary(label, readFrames(in, checksum, sink));
@@ -125,7 +128,8 @@ final class BackupFile {
             require((int) checksum.getValue() == in.readInt(), "a checksum does not match");
             if (group == NO_GROUP) {
                 require(in.read() < 0, "it goes on after its end");
-                return countObjects(images.values().stream().map(Image::unpacker).toList());
+                return countObjects(
+                        images.values().stream().map(Image::unpacker).toList());
             }
             boolean endsChunk = new ByteReader(slice).bool();
             Image image = images.computeIfAbsent(group, _ -> new Image(new Unpacker(sink), new ByteWriter()));

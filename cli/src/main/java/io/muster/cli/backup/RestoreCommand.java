@@ -17,7 +17,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** Closes every group, loads them all, and only then opens any: so a group that serves proves the restore whole. */
-@Command(name = "restore", description = "Loads a backup into a new, empty cluster of any size. If it is interrupted, run it again.")
+@Command(
+        name = "restore",
+        description = "Loads a backup into a new, empty cluster of any size. If it is interrupted, run it again.")
 public final class RestoreCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE", description = "From `muster backup`.")
     private Path file = Path.of("");
@@ -47,14 +49,19 @@ public final class RestoreCommand implements Callable<Integer> {
                 || groups.stream().anyMatch(group -> isUntouched(group) && !group.is("empty"))) {
             throw CommandFailure.refused("the cluster is not empty: restore into a new one");
         }
-        if (groups.stream().anyMatch(group -> !isUntouched(group) && !group.text("backup").equals(backup.label()))) {
-            throw CommandFailure.refused("the cluster holds part of another backup: restore that one, or use a new cluster");
+        if (groups.stream()
+                .anyMatch(group -> !isUntouched(group) && !group.text("backup").equals(backup.label()))) {
+            throw CommandFailure.refused(
+                    "the cluster holds part of another backup: restore that one, or use a new cluster");
         }
     }
 
     private void load(Ranges ranges, List<Ranges.Answer> groups, BackupFile.Summary backup) throws IOException {
         // Above every earlier attempt, and unlike one that another command is making now.
-        long attempt = groups.stream().mapToLong(group -> group.number("attempt")).max().orElse(0)
+        long attempt = groups.stream()
+                        .mapToLong(group -> group.number("attempt"))
+                        .max()
+                        .orElse(0)
                 + ThreadLocalRandom.current().nextLong(1, 1L << 40);
         Loading loading = new Loading(ranges, begin(ranges, groups, attempt, backup), attempt);
         if (!BackupFile.read(file, loading).equals(backup)) {
@@ -64,12 +71,14 @@ public final class RestoreCommand implements Callable<Integer> {
         ranges.change(groups, "restore-finish", attempt);
     }
 
-    private static List<Ranges.Answer> begin(Ranges ranges, List<Ranges.Answer> groups, long attempt, BackupFile.Summary backup) {
+    private static List<Ranges.Answer> begin(
+            Ranges ranges, List<Ranges.Answer> groups, long attempt, BackupFile.Summary backup) {
         try {
             return ranges.change(groups, "restore-begin", attempt, backup.label());
         } catch (CompletionException e) {
             // A client wrote first. The cluster is its own, so the groups that did close must open again.
-            if (e.getCause() instanceof DidNotHappenException && groups.stream().allMatch(RestoreCommand::isUntouched)) {
+            if (e.getCause() instanceof DidNotHappenException
+                    && groups.stream().allMatch(RestoreCommand::isUntouched)) {
                 ranges.change(groups, "restore-cancel", attempt);
             }
             throw e;

@@ -64,7 +64,10 @@ final class Export extends ImageJob {
     void write(byte[] chunk) {
         for (int at = 0; pastHeader && at < chunk.length; at += SLICE_BYTES) {
             int length = Math.min(SLICE_BYTES, chunk.length - at);
-            slices.add(new ByteWriter(1 + length).bool(at + length == chunk.length).raw(chunk, at, length).array());
+            slices.add(new ByteWriter(1 + length)
+                    .bool(at + length == chunk.length)
+                    .raw(chunk, at, length)
+                    .array());
             heldBytes += 1 + length;
         }
         pastHeader = true; // The first chunk is the replica's place in its log, which means nothing elsewhere.

@@ -178,7 +178,8 @@ final class Snapshots {
         return job == null || job instanceof ImageJob.Digest;
     }
 
-    @Nullable ImageJob jobOf(Group group) {
+    @Nullable
+    ImageJob jobOf(Group group) {
         return jobs.stream().filter(job -> job.group == group).findFirst().orElse(null);
     }
 

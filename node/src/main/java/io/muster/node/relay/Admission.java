@@ -16,7 +16,8 @@ final class Admission {
     private static final byte[] NAMESPACES_TYPE = "$namespaces".getBytes(StandardCharsets.UTF_8);
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
-    private static final List<String> OPERATORS_RANGE_METHODS = List.of("deploy", "pause", "resume", "restore-begin", "restore-load", "restore-finish", "restore-cancel");
+    private static final List<String> OPERATORS_RANGE_METHODS =
+            List.of("deploy", "pause", "resume", "restore-begin", "restore-load", "restore-finish", "restore-cancel");
     static final byte[] BUSY = Status.NOT_SENT.result("the node has too many calls under way");
 
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
