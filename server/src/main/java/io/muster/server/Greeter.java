@@ -8,7 +8,6 @@ import io.muster.server.net.FrameReader;
 import io.muster.server.peer.PeerHello;
 import io.muster.server.peer.PeerNetwork;
 import io.netty.channel.Channel;
-import io.netty.channel.uring.IoUringChannelOption;
 import java.util.concurrent.Future;
 
 /** Reads a new connection's first frame, and gives the connection to a relay or to the node thread. */
@@ -43,7 +42,6 @@ final class Greeter extends FrameReader {
     private void greetClient(byte[] frame, int length) {
         if (descriptors.clients().tryAcquire()) {
             channel().closeFuture().addListener(_ -> descriptors.clients().release());
-            channel().config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 0);
             relay.adopt(channel(), this, frame, length);
         } else {
             refuse(Status.NOT_SENT, "this node is at its limit of " + descriptors.maxClients() + " connections");

@@ -83,7 +83,6 @@ final class Listener {
     private void register(Channel channel, EventThread owner, FrameReader reader) {
         channel.config().setAllocator(Transport.BUFFERS).setRecvByteBufAllocator(reads);
         security.guard(channel, Port.MAIN);
-
         channel.pipeline().addLast(reader);
         owner.loop().register(channel);
         channel.closeFuture().addListener(_ -> descriptors.accepted().release());

@@ -86,14 +86,14 @@ public final class Server implements PeerNetwork.Receiver {
     /** Returns once the node serves, or throws {@link StartFailure}. A blank node waits here until it has joined. */
     public static Server start(ServerSettings settings) {
         Transport transport = Transport.best();
-        EventThread nodeThread = new EventThread("node", Transport.forLinks());
+        EventThread nodeThread = new EventThread("node", transport);
         DataFolder folder = new DataFolder(settings.data(), nodeThread);
         Descriptors descriptors = Descriptors.ofThisProcess();
         Listener listener = new Listener(settings.listen(), transport, descriptors, settings.security());
         SidePorts sidePorts = new SidePorts(settings, transport, descriptors);
 
         Seat seat = takeSeat(settings, folder, listener);
-        Server server = new Server(settings, seat, folder, nodeThread, Transport.forLinks(), sidePorts);
+        Server server = new Server(settings, seat, folder, nodeThread, transport, sidePorts);
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);
         listener.serve(relays, server.peers);
         server.serveSidePorts(sidePorts, relays, settings.whereabouts().address());

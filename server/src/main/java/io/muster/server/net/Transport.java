@@ -13,12 +13,6 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 
 /** The one place that knows which of Netty's transports is in use. */
 public record Transport(
@@ -30,31 +24,7 @@ public record Transport(
     public static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
     public static Transport best() {
-        if (Boolean.getBoolean("muster.ioUring")) {
-            return ioUring();
-        }
-        return forLinks();
-    }
-
-    public static Transport forLinks() {
         return Epoll.isAvailable() ? epoll() : nio();
-    }
-
-    /** On trial: multishot receives into a ring of buffers, and one system call for a turn's sends. */
-    private static Transport ioUring() {
-        IoUringBufferRingConfig buffers = IoUringBufferRingConfig.builder()
-                .bufferGroupId((short) 0)
-                .bufferRingSize((short) 4096)
-                .batchSize(2048)
-                .allocator(new IoUringFixedBufferRingAllocator(BUFFERS, 4096))
-                .build();
-        IoUringIoHandlerConfig config =
-                new IoUringIoHandlerConfig().setRingSize(4096).setCqSize(16384).setBufferRingConfig(buffers);
-        return new Transport(
-                "io_uring",
-                IoUringIoHandler.newFactory(config),
-                IoUringServerSocketChannel::new,
-                IoUringSocketChannel::new);
     }
 
     private static Transport epoll() {

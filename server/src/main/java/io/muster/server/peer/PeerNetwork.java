@@ -10,8 +10,6 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -106,13 +104,8 @@ public final class PeerNetwork implements Network {
     }
 
     /** Takes over a connection, from the thread that read its greeting. The peer sends no more until we answer. */
-    public void adopt(Channel greeted, PeerHello hello) {
-        // An io_uring channel does not survive a move to another loop, so links stay on epoll.
-        greeted.config().setAutoRead(!(greeted instanceof IoUringSocketChannel));
-        Channel channel = greeted instanceof IoUringSocketChannel ring
-                ? new EpollSocketChannel(ring.fd().intValue())
-                : greeted;
-        greeted.deregister()
+    public void adopt(Channel channel, PeerHello hello) {
+        channel.deregister()
                 .addListener(_ -> thread.loop()
                         .register(channel)
                         .addListener(_ -> thread.execute(() -> {
