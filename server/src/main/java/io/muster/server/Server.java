@@ -157,6 +157,7 @@ public final class Server implements PeerNetwork.Receiver {
         List<EventThread> threads = new ArrayList<>();
         for (int i = 0; i < counts.relayThreads(); i++) {
             threads.add(new EventThread("relay-" + i, transport));
+            threads.getLast().paceWhenBusy();
         }
         ClientMemory memory = new ClientMemory(MEMORY_BYTES);
         List<RelayHost> relays = new ArrayList<>();

@@ -22,6 +22,10 @@ final class Loop extends Thread {
     /** Shorter than the time to a first ping, so that a call need not wake the thread just to set its alarm. */
     private static final long MAX_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+    /** With fewer connections than this, quick events are one caller's, whom a nap would only slow down. */
+    private static final int PACED_CONNECTIONS = 32;
+
+    private static final int BUSY_EVENTS_PER_SECOND = 3000;
     private static final long AWAKE = Long.MIN_VALUE;
     private static final long ORIGIN = System.nanoTime();
     private static final @Nullable Loop[] LOOPS = new Loop[Runtime.getRuntime().availableProcessors()];
@@ -46,6 +50,7 @@ final class Loop extends Thread {
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
     private final Alarms alarms = new Alarms();
     private final Consumer<SelectionKey> onReady = this::serve;
+    private final Pacer pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
     private volatile long asleepUntil = AWAKE;
 
     private Loop(int index) throws IOException {
@@ -123,7 +128,7 @@ final class Loop extends Thread {
 
     /** Alarms come after reading, so that an answer that is already here is never taken for silence. */
     private void turn() throws IOException {
-        select();
+        int served = select();
         for (int left = 1024; left > 0 && !tasks.isEmpty(); left--) {
             tasks.remove().run();
         }
@@ -132,12 +137,15 @@ final class Loop extends Thread {
             alarms.takeDue(now).forEach(Runnable::run);
         }
         flush();
+        if (tasks.isEmpty() && selector.keys().size() >= PACED_CONNECTIONS) {
+            pacer.rest(served);
+        }
         if (!slowTasks.isEmpty()) {
             slowTasks.remove().run();
         }
     }
 
-    private void select() throws IOException {
+    private int select() throws IOException {
         Thread.interrupted(); // A callback may have set the flag, which would turn every select into a spin.
         long now = now();
         asleepUntil = now + MAX_SLEEP_NANOS; // First, so that whoever adds work after the checks below wakes us.

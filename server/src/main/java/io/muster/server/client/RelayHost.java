@@ -5,9 +5,9 @@ import io.muster.node.relay.Role;
 import io.muster.server.net.EventThread;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,15 @@ public final class RelayHost {
     /** The most that one read takes from a client. Netty's per-thread caches keep buffers up to this size. */
     public static final int READ_BYTES = 32 << 10;
 
+    /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
+    private static final int WRITES_PER_TURN = 64;
+
     private final Relay relay;
     private final EventThread thread;
     private final ClientMemory memory;
     private final Function<String, @Nullable Role> authenticate;
     private final byte[] scratch = new byte[READ_BYTES];
-    private final List<ClientConnection> unflushed = new ArrayList<>();
+    private final Queue<ClientConnection> unflushed = new ArrayDeque<>();
     private final SequencedSet<ClientConnection> awaitingMemory = new LinkedHashSet<>();
     private boolean tickDue;
 
@@ -50,19 +53,18 @@ public final class RelayHost {
         connection.onFrame(hello, length);
     }
 
-    /** The relay's turn, then one write for each connection that has replies. Never wants another at once. */
+    /** The relay's turn, then one write for each connection that has replies. Returns whether some are left. */
     public boolean turn() {
         admitWaitingFrames();
         relay.turn();
-        for (int i = 0; i < unflushed.size(); i++) {
-            unflushed.get(i).flush();
+        for (int i = 0; i < WRITES_PER_TURN && !unflushed.isEmpty(); i++) {
+            unflushed.remove().flush();
         }
-        unflushed.clear();
         if (!tickDue && (relay.hasPending() || !awaitingMemory.isEmpty())) {
             tickDue = true;
             thread.after(Relay.TICK_MILLIS, () -> tickDue = false);
         }
-        return false;
+        return !unflushed.isEmpty();
     }
 
     private void admitWaitingFrames() {

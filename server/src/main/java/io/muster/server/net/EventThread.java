@@ -2,6 +2,7 @@ package io.muster.server.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.muster.client.net.Pacer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A thread that handles all ready sockets and waiting tasks, and then gives each of its tenants one turn. So batches
@@ -18,6 +20,7 @@ import java.util.function.BooleanSupplier;
 public final class EventThread implements Executor {
     private static final long DO_NOT_WAIT = -1;
     private static final long WAIT_FOR_WORK = 0;
+    private static final int BUSY_EVENTS_PER_SECOND = 15_000;
 
     /** A stream of tasks keeps sockets and turns waiting no longer than this. */
     private static final long TASK_BUDGET_NANOS = MILLISECONDS.toNanos(20);
@@ -25,6 +28,7 @@ public final class EventThread implements Executor {
     private final Thread thread;
     private final ManualIoEventLoop loop;
     private final List<BooleanSupplier> turns = new ArrayList<>();
+    private @Nullable Pacer pacer;
 
     public EventThread(String name, Transport transport) {
         thread = new FastThreadLocalThread(Fatal.guard(this::run), name);
@@ -35,6 +39,11 @@ public final class EventThread implements Executor {
     /** Adds a tenant, whose turn returns whether it wants another at once. Call it before the start or in a task. */
     public void afterEachBatch(BooleanSupplier turn) {
         turns.add(turn);
+    }
+
+    /** Trades a tenth of a millisecond for fewer wake-ups, when there are many events. Call it before the start. */
+    public void paceWhenBusy() {
+        pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
     }
 
     /** Tasks given earlier wait for this. */
@@ -67,10 +76,13 @@ public final class EventThread implements Executor {
     private void run() {
         boolean again = true;
         while (!loop.isTerminated()) {
-            loop.run(again ? DO_NOT_WAIT : WAIT_FOR_WORK, TASK_BUDGET_NANOS);
+            int events = loop.run(again ? DO_NOT_WAIT : WAIT_FOR_WORK, TASK_BUDGET_NANOS);
             again = false;
             for (int i = 0; i < turns.size() && !loop.isShuttingDown(); i++) {
                 again |= turns.get(i).getAsBoolean();
+            }
+            if (pacer != null && !again) {
+                pacer.rest(events);
             }
         }
     }
