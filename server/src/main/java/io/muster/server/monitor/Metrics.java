@@ -49,7 +49,7 @@ final class Metrics {
                 .labelNames("status")
                 .callback(series -> Arrays.stream(Status.values())
                         .filter(status -> status.outcome() != Status.Outcome.SEND_AGAIN)
-                        .forEach(status -> series.call(traffic.calls(status), label(status))))
+                        .forEach(status -> series.call((double) traffic.calls(status), label(status))))
                 .register(registry);
     }
 
@@ -72,7 +72,7 @@ final class Metrics {
                 .labelNames("state")
                 .callback(series -> Arrays.stream(Member.State.values())
                         .forEach(state -> series.call(
-                                members.stream()
+                                (double) members.stream()
                                         .filter(member -> member.state() == state)
                                         .count(),
                                 label(state))))
@@ -102,7 +102,7 @@ final class Metrics {
         GaugeWithCallback.builder()
                 .name("muster_" + name)
                 .help(help)
-                .callback(series -> series.call(value))
+                .callback(series -> series.call((double) value))
                 .register(registry);
     }
 
@@ -110,7 +110,7 @@ final class Metrics {
         CounterWithCallback.builder()
                 .name("muster_" + name)
                 .help(help)
-                .callback(series -> series.call(value))
+                .callback(series -> series.call((double) value))
                 .register(registry);
     }
 
