@@ -150,13 +150,15 @@ final class Loop extends Thread {
         long now = now();
         asleepUntil = now + MAX_SLEEP_NANOS; // First, so that whoever adds work after the checks below wakes us.
         long nanos = Math.min(MAX_SLEEP_NANOS, alarms.earliest() - now);
+        int served;
         if (nanos <= 0 || !tasks.isEmpty() || !slowTasks.isEmpty()) {
             asleepUntil = AWAKE;
-            selector.selectNow(onReady);
+            served = selector.selectNow(onReady);
         } else {
-            selector.select(onReady, exiting ? 1 : TimeUnit.NANOSECONDS.toMillis(nanos) + 1);
+            served = selector.select(onReady, exiting ? 1 : TimeUnit.NANOSECONDS.toMillis(nanos) + 1);
         }
         asleepUntil = AWAKE;
+        return served;
     }
 
     private void serve(SelectionKey key) {
