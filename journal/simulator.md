@@ -1,0 +1,59 @@
+# The simulator, and what it found
+
+## The problem
+
+A wrong model is invisible to its user, and the dangerous states need three or four faults within milliseconds. The
+rule for old and empty disks had been tried only on a small model, with no splits, moves or snapshots.
+
+## Choices
+
+- **Whole nodes and the public client**, not Raft alone. Most of the bugs below lie where Raft meets splits, snapshots
+  and placement.
+- **Blocking calls inside the linearizability search.** A wait is two steps, parking and being woken or withdrawn, so
+  barrier safety and wait limits need no checker of their own. A namespace's drop needs no search: the latest instant
+  that it can have happened is the best one, and every call is clipped to it.
+- **Reads are placed first.** Trying calls in the order of their answers was fine until pinned clients kept dozens of
+  reads open. Then 4,000 seeds no longer finished in 80 s on 16 cores. A read that fits is now the only move tried.
+
+## The first version was too weak
+
+It passed 13,998 of 14,000 seeds, and the two failures were its own. Planted bugs showed why. Clients left a cut-off
+primary before it could answer them wrongly, and an early acknowledgement shows in a history only if power fails within
+that millisecond. The second version adds a client pinned to each node, a check that an answered entry is synced on a
+majority, deposed primaries that wake beside a forgetful backup, and chains of aimed faults.
+
+| Planted bug | First version, failing seeds of 600 | Second, of 1,000 |
+|---|---|---|
+| Read without a quorum | 0 | 48 |
+| Acknowledge before the sync | 5 | 849 |
+| Recover on one witness's word | 6 | 36 |
+| Count a recovering replica's acknowledgement | 0 | 6 |
+| Trust a restarted disk | 14 | not run |
+| Count the primary's own entry before its sync | 5 | not run |
+| Vote before the sync | 3 | not run |
+| Commit an earlier term's entry by counting | 0 | 0 |
+| Skip a logged split by a snapshot | 0 | 0 |
+
+The last two are still missed at that many seeds.
+
+## Bugs in Muster
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 294 and 169, by reading them | A backup that had logged a split installed a later snapshot of the parent and never made the child. The child's only copy could be the primary's, so one lost disk would lose data. | Memberships list the splits before them. A replica applies those that it holds before giving up its log. |
+| 68, 74, 90, 132, 169, 221, 294 | A replica that had only missed a split counted as a lost disk, or was never made. The child was stuck for good. | A node records the slots that it has held intact. A replica with no primary prompts the voters that have none. |
+| 120 | The first fix changed the list of downloads while it was being walked. | Walk a copy. |
+| 22056 and five more | After the first fix, a primary that was deposed and removed in one turn still replied, though only from committed entries. | Notice the change of role first. |
+| 112466 | A sole voter led before its term was durable, lost power, and led the same term again. Its learner's log diverged. | A replica's own vote counts once it is durable. |
+| 120470 | On slow disks, elections were given up before their votes had left, so hand-overs kept failing. | Time an election from when the vote is durable. |
+| 118845 | A newcomer that restarted before hearing of its promotion stayed marked as lost. One real loss then stopped the directory for good. | A snapshot that does not list it as a voter clears the mark. |
+| The M3 story | A client that stayed connected while every node it knew was replaced could never reconnect. | A node that starts to drain moves its clients on, and their next welcome lists the new nodes. |
+
+Three failures were the simulator's own: a worker frozen after the last thaw (1408, 14069), and a founder that lost
+power during creation and was started as if wiped (127577).
+
+## Cost
+
+A seed covers about 11 simulated seconds. 20,000 seeds took 192 s on 12 cores that other work shared. The profile is
+flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults stop. Seeds 200,000 to 229,999 passed
+with every fix above but the last row's.
