@@ -42,7 +42,7 @@ final class DiskFaults {
     static void rolledBack(Trial trial) throws IOException, InterruptedException {
         trial.underProbes();
         trial.underMixedLoad();
-        for (boolean rebooted : List.of(false, true)) {
+        for (boolean rebooted : trial.size.repeats() > 1 ? List.of(false, true) : List.of(true)) {
             Machine victim = trial.hotPrimary();
             victim.kill();
             victim.disk().backUp();

@@ -64,6 +64,7 @@ final class Machine {
         List<String> jvmFlags = new ArrayList<>(JvmFlags.forOneOf(hardware.nodes(), true));
         int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_CORES);
         jvmFlags.addAll(List.of("-Xms128m", "-Xmx" + hardware.heapMib() + "m", "-XX:ActiveProcessorCount=" + cores));
+        jvmFlags.addAll(rig.jvmFlags());
         List<String> others =
                 rig.othersThan(this).stream().map(Machine::address).toList();
         process()
@@ -116,15 +117,31 @@ final class Machine {
 
     /** The most memory that the process has held, by Linux's account. */
     long peakMemoryMib() throws IOException {
-        return Files.readAllLines(Path.of("/proc/" + process().pid() + "/status")).stream()
-                .filter(line -> line.startsWith("VmHWM:"))
-                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) >> 10)
-                .sum();
+        return firstNumberOf("VmHWM") >> 10;
+    }
+
+    /** Confines the process to the first core that it may use. */
+    void slowDown() throws IOException {
+        Programs.Outcome outcome = Programs.run(List.of(
+                "taskset",
+                "-a",
+                "-p",
+                "-c",
+                "" + firstNumberOf("Cpus_allowed_list"),
+                "" + process().pid()));
+        if (outcome.status() != 0) {
+            throw new IOException("could not confine " + this + ": " + outcome.output());
+        }
     }
 
     @Override
     public String toString() {
         return "node " + index;
+    }
+
+    private long firstNumberOf(String statusField) throws IOException {
+        String status = Files.readString(Path.of("/proc/" + process().pid() + "/status"));
+        return Long.parseLong(status.replaceFirst("(?s).*\\n" + statusField + ":\\s*(\\d+).*", "$1"));
     }
 
     private void ending(String how) {

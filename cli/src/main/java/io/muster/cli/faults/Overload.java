@@ -39,8 +39,14 @@ final class Overload {
 
     private Overload() {}
 
-    /** Batches grow with load, so the cluster may serve more than the gauge found. Then the load is tripled again. */
+    /**
+     * The nodes share one core, or the clients could not outrun them. Batches grow with load, so the cluster may serve
+     * more than the gauge found; then the load is tripled again.
+     */
     static void threeTimesCapacity(Trial trial) throws IOException, InterruptedException {
+        for (Machine machine : trial.rig.machines()) {
+            machine.slowDown();
+        }
         Gauge gauge = new Gauge(trial);
         long served = gauge.capacity;
         long offered = 0;

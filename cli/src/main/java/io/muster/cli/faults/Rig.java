@@ -23,6 +23,7 @@ final class Rig {
     static final int PORTS = LocalCluster.MAX_NODES;
 
     private final Hardware hardware;
+    private final List<String> jvmFlags;
     private final Path folder;
     private final int firstPort;
     private final Consumer<String> log;
@@ -32,8 +33,9 @@ final class Rig {
     private final List<String> deaths = new CopyOnWriteArrayList<>();
     private int portsTaken;
 
-    Rig(Hardware hardware, Path folder, int firstPort, Consumer<String> log) {
+    Rig(Hardware hardware, List<String> jvmFlags, Path folder, int firstPort, Consumer<String> log) {
         this.hardware = hardware;
+        this.jvmFlags = jvmFlags;
         this.folder = folder;
         this.firstPort = firstPort;
         this.log = log;
@@ -146,6 +148,10 @@ final class Rig {
 
     Hardware hardware() {
         return hardware;
+    }
+
+    List<String> jvmFlags() {
+        return jvmFlags;
     }
 
     Path folder() {

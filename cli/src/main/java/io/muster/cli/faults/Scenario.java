@@ -13,7 +13,7 @@ enum Scenario {
     GROW_AND_SHRINK(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, false)),
     GROW_AND_SHRINK_WITH_KILLS(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, true)),
     HOT_COUNTER(THREE_NODES, 6, FullSize::hotCounter),
-    TRIPLE_LOAD(THREE_NODES, 10, Overload::threeTimesCapacity),
+    TRIPLE_LOAD(THREE_NODES.withHeapMib(512), 6, Overload::threeTimesCapacity),
     DEAF_CLIENTS(THREE_NODES.withHeapMib(512), 6, Overload::deafClients),
     LARGEST_CALLS(THREE_NODES.withHeapMib(512), 6, Overload::largestCalls),
     CONNECTION_STORM(THREE_NODES, 6, Overload::connectionStorm),

@@ -86,7 +86,11 @@ final class Suite {
         try (PrintWriter events =
                 new PrintWriter(Files.newOutputStream(folder.resolve("events")), true, StandardCharsets.UTF_8)) {
             Rig rig = new Rig(
-                    scenario.hardware(), folder, takePorts(), event -> events.println(Instant.now() + " " + event));
+                    scenario.hardware(),
+                    size.jvmFlags(),
+                    folder,
+                    takePorts(),
+                    event -> events.println(Instant.now() + " " + event));
             Runtime.getRuntime().addShutdownHook(new Thread(rig::dismantle));
             try {
                 rig.found();
@@ -114,6 +118,7 @@ final class Suite {
         }
         Path output = Files.createTempFile("muster-report-", ".json");
         List<String> flags = new ArrayList<>(RECORDER_FLAGS);
+        flags.addAll(size.jvmFlags());
         flags.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
         try {
             Process process = new ProcessBuilder(Programs.muster(flags, arguments))
