@@ -126,7 +126,7 @@ final class Overload {
             do {
                 last = filler.call(Request.of("value", prefix + stored++, "set", value));
             } while (last.isOk() && stored < MOST_FILLERS);
-            trial.figure("MiB stored before the refusal", stored * (long) FILLER_LONGS * Long.BYTES >> 20);
+            trial.figure("MiB stored before the refusal", (stored * (long) FILLER_LONGS * Long.BYTES) >> 20);
             trial.expect(OVERLOAD, "growth is refused with FULL", last.result().status() == Status.FULL);
             trial.linger(2000);
             for (String method : List.of("get", "delete")) {

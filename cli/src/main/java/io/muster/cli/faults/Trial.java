@@ -31,7 +31,7 @@ final class Trial {
     static final String OPERATIONS = "operations";
 
     /** Far longer than anything should take, since speed is not what is tested. */
-    private static final Duration PATIENCE = Duration.ofSeconds(120);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration WARM_UP = Duration.ofSeconds(2);

@@ -88,7 +88,7 @@ public enum Rule {
 
     private static Optional<String> findInexplicable(List<Exchange> object) {
         History history = new History();
-        Map<Exchange, Attempt> attempts = new IdentityHashMap<>();
+        var attempts = new IdentityHashMap<Exchange, Attempt>();
         Timeline.replay(
                 object,
                 call -> attempts.put(call, history.sent(call.caller(), 0, call.identity(), call.request())),

@@ -8,7 +8,6 @@ import io.muster.simulation.model.Vector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * sent before its answer. After a barrier the two are the same, so the total is checked exactly.
  */
 final class SumRules {
-    private final Map<Exchange, long[]> leastOfRead = new IdentityHashMap<>();
+    private final IdentityHashMap<Exchange, long[]> leastOfRead = new IdentityHashMap<>();
     private long[] least = {};
     private long[] most = {};
     private @Nullable String breach;
