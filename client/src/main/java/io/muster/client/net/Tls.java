@@ -12,6 +12,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,10 @@ public record Tls(SSLContext context, @Nullable String name) {
             trust.init(trusted);
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, trust.getTrustManagers(), null);
+            // The first handshake loads classes and builds tables, which should not count against a call's deadline.
+            SSLEngine rehearsal = context.createSSLEngine();
+            rehearsal.setUseClientMode(true);
+            rehearsal.beginHandshake();
             return new Tls(context, NODE_NAME);
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read certificates from " + certificates + ": " + e, e);
