@@ -1,0 +1,51 @@
+# TLS: whose name, and what it costs
+
+## Whose name
+
+Nodes join late and come back at new addresses, and clients learn addresses from nodes. With a certificate for each
+address, every such event needs the authority's key and a person. So all nodes share one certificate, for
+`node.muster.internal`, from an authority that signs nothing else, and clients verify that name wherever they dial.
+The price: one node's key is the whole cluster's. Any node could already forge a group's log, so little is lost.
+
+Clients hold tokens, never certificates, so no client's credential can open a link between nodes.
+
+## What it costs
+
+Nodes use BoringSSL through Netty. The Java client has no dependencies, so it uses the JDK's TLS.
+
+Two three-node clusters, one plain and one secured, on 4 cores a node, with a cold `muster bench` on 8 more. Three runs of
+each, alternately, of 8 s with the warm-up. **Other work kept the 32-core machine at a load of 67 to 259 throughout**,
+so latencies say little: TLS "won" several pairs. CPU seconds, for the whole run with connecting, are steadier. No run
+had a failed call or a wrong answer. These figures need repeating on a quiet machine, with `mix` and `churn` at full rate.
+
+| Workload | | Result | Clients' CPU, s | Nodes' CPU, s |
+|---|---|---|---|---|
+| `round`, 6,000 workers | plain | median round 530-1,262 ms | 23-35 | 33-42 |
+| | TLS | 457-708 ms | 59-71 | 41-53 |
+| `mix`, 30,000/s, 50,000 objects | plain | p99 31-3,414 ms | 24-27 | 30-36 |
+| | TLS | 19-172 ms | 53-63 | 40-42 |
+| `churn`, 250 clients/s | plain | 4,511-4,755 calls/s, p99 20-43 ms | 12-19 | 12-15 |
+| | TLS, at first | 0-72 calls/s, p99 39-53 s | 60-67 | 20-78 |
+| | TLS, now | 1,348-2,337 calls/s, p99 8.3-9.2 s | 29-32 | 19-22 |
+
+Nodes pay about a quarter more on `round` and `mix`. The clients' extra is about 5 to 6 ms for each connection, which
+is what a handshake costs in a cold JVM: connecting 1,000 clients at a time took 5.4-7.2 ms of CPU each for the first
+thousand, and 1.9-3.3 ms for the fourth. In a profile, key generation and agreement were the largest part.
+
+## The worst gap: a crowd of handshakes in one process
+
+`churn` collapsed. An I/O thread began up to 1,024 handshakes before it read a socket. Its clients took that for a silent
+node and opened more connections, each with a handshake of its own.
+
+| Option | Outcome |
+|---|---|
+| Begin one handshake a turn, after all other work, and count a handshake's bytes as a sign of life | Kept, in 6168448: the table's last row. An attempt that is overtaken while it waits costs nothing. |
+| Offer only TLS 1.3 and one cipher suite | No gain: 2.05 ms against 1.88 ms, one run each. The measured "now" rows had it; it is not kept. |
+| Offer only X25519, and save a second key share | 2.10 ms against 2.28 ms, one run each. Not kept: Java 17 can set it only for the whole process. |
+
+The gap is not closed. A single cold JVM that was short of CPU could not make 250 TLS clients a second, and at the
+full 1,000 one run made 5,634 calls a second against 18,913 plain. A fleet pays one handshake in each process and does
+not meet this; a process that makes many short-lived clients should keep them instead.
+
+One more thing failed on the busy machine: a command's first handshake outlasted the 2 s that `status` gives a node.
+Reading credentials now rehearses the start of a handshake, before any deadline runs.
