@@ -105,6 +105,9 @@ class BackupIT {
             for (Future<?> worker : workers) {
                 worker.get();
             }
+            // As a command that died would leave it.
+            new Ranges(muster).changeAsync(0, Slots.COUNT, "pause", 1).join();
+            assertThat(muster.counter("ada").getAndIncrement()).isEqualTo(2);
             runManual(cluster, "restore").fails(1, "not empty");
         }
     }

@@ -79,6 +79,11 @@ class OwnTypesIT {
                 .redirectErrorStream(true)
                 .start();
         assertThat(run.inputReader().lines().toList()).containsExactly("2 red", "blue");
+        String python =
+                "import sys; sys.path.insert(0, '../python/src'); import muster; client = muster.Client(sys.argv[1])\n"
+                        + manual.split("```python\n", -1)[1].split("```", -1)[0];
+        assertThat(Manual.run("python3", "-B", "-c", python, cluster.node(0).address()))
+                .isEqualTo("3 {'red': 3} red");
     }
 
     @Test

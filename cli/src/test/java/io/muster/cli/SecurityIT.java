@@ -54,6 +54,20 @@ class SecurityIT {
     }
 
     @Test
+    void onlyAnOperatorDeploysBacksUpAndRestores() throws Exception {
+        Path jar = UserJars.ledger(scratch, "ledger", "return total += amount;");
+        Path backup = scratch.resolve("backup");
+        worker.run("deploy", jar).fails(1, "only an operator");
+        worker.run("call $range 0 deploy 1 base64:AA== {}").fails(1, "only an operator");
+        operator.run("deploy", jar).succeeds();
+        assertThat(worker.run("call ledger book add 2").succeeds()).isEqualTo("2");
+        worker.run("backup", backup).fails(1, "only an operator");
+        worker.run("call $node node backup-fetch 0 1 0").fails(1, "only an operator");
+        operator.run("backup", backup).succeeds();
+        worker.run("restore", backup).fails(1, "only an operator");
+    }
+
+    @Test
     void aWorkerCallsLooksAndTrains() throws Exception {
         assertThat(worker.run("call counter trees add 2").succeeds()).isEqualTo("2");
         assertThat(stranger.run("call counter trees get --credentials", credentials.worker())

@@ -1,0 +1,38 @@
+# One instant across groups, restored into other groups
+
+## The problem
+
+Groups have separate logs and clocks. Images taken one after another can hold a worker's later call and miss its earlier
+one. A new cluster of another size has other group boundaries, clocks and waiter numbers, so images cannot be installed
+as they are.
+
+## The instant
+
+| Option | Outcome |
+|---|---|
+| Cut every log at one cluster time | Rejected on paper: cluster time does not order calls in different groups. |
+| Pause until every image is written | Rejected on paper: the pause would grow with the data. |
+| **Pause, open each image, resume, and then fetch** | Built. An image opens in constant time and saves an object before it changes. |
+
+The pause is in each group's log and runs out on the group's clock. `resume` says whether it was still in force, so a
+slow command fails and starts again, and never writes a backup that is not one instant.
+
+With 3 million objects on three local nodes, at a load average near 100 on 32 cores, the pause was 93, 171 and 61 ms, and
+the command took 5.0, 6.5 and 4.7 s for 87 MB.
+
+A mistake found by reading: the command warmed its path with a `resume` under its own id. A late copy of that could have
+ended the real pause early and still counted as held. It now uses another id.
+
+## Restoring
+
+Splitting the new cluster at the old boundaries would have let whole images be installed, but would give one node as
+many groups as a hundred had. So the command takes images apart into pieces, each addressed to its slots, and the groups
+load them through their logs. That took 14.2 s into five nodes and 12.9 s into one, and all 3 million values read back
+right from both.
+
+Merging groups forced two rules. Times inside objects are shifted to the new group's clock. Waiters are withdrawn, since
+their numbers would collide and their callers are bound to the old cluster; a wait has no recorded result, so a rerun
+simply waits again.
+
+Pieces overwrite, so a second attempt needs no wipe. No group opens until all are loaded, so one that is open proves the
+data whole, and a rerun then only opens the rest. That proof is why a cluster can be restored into only once.
