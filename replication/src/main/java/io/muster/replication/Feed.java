@@ -16,6 +16,10 @@ final class Feed {
     long confirmedRound;
     long epoch;
     long life;
+
+    /** For a learner, the first round that began after this life did. */
+    long roundAfterBirth;
+
     long heardAt;
 
     /** When it last gave support that counts, or was given the benefit of the doubt. */

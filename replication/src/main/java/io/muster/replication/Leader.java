@@ -141,6 +141,9 @@ public final class Leader {
                 "a backup matches only entries that exist",
                 ack.index(),
                 log.lastIndex());
+        if (ack.life() != feed.life && !log.membership().isVoter(from)) {
+            feed.roundAfterBirth = nextRound();
+        }
         feed.onAck(ack, state.host.now());
         if (from == successor) {
             offerTakeOver(feed);

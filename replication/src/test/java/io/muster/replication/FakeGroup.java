@@ -80,6 +80,9 @@ final class FakeGroup {
         final int id;
         Replica replica;
         boolean diskHangs;
+        /** No write ends, and the node has not noticed yet. */
+        boolean diskLags;
+
         Membership removedBy;
         boolean superseded;
         private HardState hardState = HardState.FOUNDED;
@@ -87,6 +90,7 @@ final class FakeGroup {
         private long lineage;
         private long written;
         private long synced;
+        private long pausedMillis;
 
         Host(int id) {
             this.id = id;
@@ -121,6 +125,17 @@ final class FakeGroup {
             replica = new Replica(id, this, Timing.DEFAULT, hardState, log, true);
         }
 
+        /** Stops the process and its clock until the returned task is run. */
+        Runnable pause() {
+            Replica frozen = replica;
+            long since = now;
+            stop();
+            return () -> {
+                pausedMillis += now - since;
+                replica = frozen;
+            };
+        }
+
         void propose(int value) {
             replica.leader().propose(new byte[] {Entry.FIRST_COMMAND, (byte) value});
         }
@@ -137,13 +152,13 @@ final class FakeGroup {
             for (int pass = 0; pass < 2; pass++) {
                 replica.advance();
                 replica.flush();
-                synced = diskHangs ? synced : written;
+                synced = diskHangs || diskLags ? synced : written;
             }
         }
 
         @Override
         public long now() {
-            return now;
+            return now - pausedMillis;
         }
 
         @Override

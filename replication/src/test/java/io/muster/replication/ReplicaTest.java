@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.replication.FakeGroup.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReplicaTest {
@@ -144,6 +145,70 @@ class ReplicaTest {
         c.restartProcess();
         group.run(3000);
         assertThat(c.removedBy.voters()).containsExactly(a.id, b.id, d.id);
+    }
+
+    @Test
+    void d3_aDeposedLeaderCannotVouchForAWipedVoterThatItTakesForALearner() {
+        Host d = group.add();
+        d.wipe();
+        d.start();
+        moveTo(a, a, b, d);
+        Runnable resumeA = a.pause();
+        group.run(2000);
+        moveTo(b, b, c, d);
+        moveTo(b, b, c, d);
+        assertThat(b.replica.log().membership().voters()).containsExactly(b.id, c.id, d.id);
+        group.isolate(c.id);
+        commit(b, 7);
+        assertThat(b.committed()).containsExactly(7);
+
+        b.stop();
+        d.wipe();
+        d.start();
+        resumeA.run();
+        group.run(200);
+        moveTo(a, a, b, d);
+        a.stop();
+        group.cuts.clear();
+        group.run(5000);
+        assertThat(group.leaders()).isEmpty();
+
+        b.restartProcess();
+        group.run(3000);
+        assertThat(List.of(b, c, d))
+                .allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
+    }
+
+    @Test
+    void d7_aLoneVoterNeverLeadsOneTermTwice() {
+        FakeGroup growing = new FakeGroup(1);
+        Host voter = growing.host(0);
+        Host learner = growing.add();
+        learner.wipe();
+        learner.start();
+        voter.replica.leader().moveTo(1, List.of(voter.id, learner.id));
+        growing.run(1500);
+
+        FakeGroup.Disk synced = voter.copyDisk();
+        voter.diskLags = true;
+        voter.restartProcess();
+        growing.run(20);
+        growing.leaders().forEach(leader -> leader.propose(7));
+        growing.run(20);
+        voter.putBack(synced);
+        voter.diskLags = false;
+        voter.restartProcess();
+        growing.run(30);
+        voter.propose(8);
+        growing.run(300);
+
+        assertThat(growing.hosts)
+                .allSatisfy(host -> assertThat(host.committed()).containsExactly(8));
+    }
+
+    private void moveTo(Host leader, Host... voters) {
+        leader.replica.leader().moveTo(1, Stream.of(voters).map(host -> host.id).toList());
+        group.run(300);
     }
 
     private void commitOnAAndBAloneThen(Runnable spoilB) {
