@@ -18,6 +18,9 @@ final class Group implements GroupState {
     private static final int WORK_PER_REVIEW = 4;
     private static final long ANSWERED = -1;
 
+    /** A client is kept until cluster time has passed its stamp. A restart of every node can set that time back. */
+    private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
+
     private final int start;
     private int end;
     private final Types types;
@@ -139,6 +142,10 @@ final class Group implements GroupState {
         Client client = clients.find(call);
         long fingerprint = fingerprint(call);
         if (answerKnown(client, call, fingerprint, origin, tag, replies)) {
+            return;
+        }
+        if (call.stamp() - clocks.clusterTime > MOST_MILLIS_AHEAD) {
+            replies.send(origin, tag, Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"));
             return;
         }
         if (client != null) {

@@ -156,6 +156,16 @@ class ExactlyOnceTest {
     }
 
     @Test
+    void e5_aStampThatNoClockCouldReachLeavesNothingBehind() {
+        assertThat(group.call(generated(1, 1).stamp(Long.MAX_VALUE).add("c"))).isEqualTo(Status.EXPIRED);
+        assertThat(group.state.bytes()).isZero();
+
+        // A cluster that restarts goes back to the time of its last entry, so an honest retry can be ahead.
+        assertThat(group.call(generated(2, 1).stamp(10 * FORGET_MILLIS).add("c")))
+                .isEqualTo(1L);
+    }
+
+    @Test
     void e6_neitherClockAloneForgetsAClient() {
         CallView call = generated(1, 1).add("c");
         group.send(call);

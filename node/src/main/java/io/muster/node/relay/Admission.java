@@ -21,7 +21,7 @@ final class Admission {
     static final byte[] BUSY = Status.NOT_SENT.result("the node has too many calls under way");
 
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
-    private static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is stale");
+    private static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
 
     private final Home home;
     private final long staleStampMillis;
@@ -56,10 +56,11 @@ final class Admission {
         if (!home.isServing()) {
             return NOT_SERVING;
         }
-        // A group could already refuse so old a stamp as expired; a first attempt can still take a fresh one.
+        // A group could refuse an old stamp as expired, and would keep a future one's client until that time.
+        // A first attempt can still take a fresh one.
         boolean stale = call.kind() == CallHeader.GENERATED
                 && !call.isRetry()
-                && call.stamp() < home.clusterTime() - staleStampMillis;
+                && Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis;
         return stale ? STALE : null;
     }
 
