@@ -17,4 +17,10 @@ public interface Invocation extends Context {
 
     /** Leaves the call waiting, and returns the number by which to wake it. Numbers rise in arrival order. */
     long park();
+
+    /**
+     * Reports memory that the call took by unpacking its arguments, so that many such calls are spread out and a full
+     * node can refuse the rest. The amount must be the same on every replica.
+     */
+    default void grew(long bytes) {}
 }

@@ -81,7 +81,7 @@ final class LiveMap extends Entries {
                 call.complete(Stored.result(old));
             }
             case "merge-all" -> {
-                mergeAll(arguments);
+                call.grew(mergeAll(arguments));
                 call.complete(Results.NULL);
             }
             case "size" -> {
@@ -143,7 +143,9 @@ final class LiveMap extends Entries {
         Object old = get(key);
         if (old == null || old instanceof byte[]) {
             Object merged = mergedCopy(key, (byte[]) old, operand, merge);
-            checkRoom(old == null ? 1 : 0, growth(key, old, Stored.weight(merged)));
+            long growth = growth(key, old, Stored.weight(merged));
+            checkRoom(old == null ? 1 : 0, growth);
+            call.grew(growth);
             replace(key, old, merged);
             return merged;
         }
@@ -160,7 +162,8 @@ final class LiveMap extends Entries {
             Operand operand,
             @Nullable Object copy) {}
 
-    private void mergeAll(Arguments arguments) {
+    /** Returns how much the map grew. */
+    private long mergeAll(Arguments arguments) {
         Map<Key, Operand> operands = readOperands(arguments.expect("MAP", Values.MAP));
         Merge merge = Merge.read(arguments);
         arguments.end();
@@ -189,6 +192,7 @@ final class LiveMap extends Entries {
                 merge.apply(Stored.elements(Objects.requireNonNull(step.old)), step.operand);
             }
         }
+        return growth;
     }
 
     private static Map<Key, Operand> readOperands(ByteReader in) {

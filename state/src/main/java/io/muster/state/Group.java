@@ -148,6 +148,10 @@ final class Group implements GroupState {
             replies.send(origin, tag, Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"));
             return;
         }
+        if (host.budget.isSpent()) {
+            replies.send(origin, tag, Status.LATER.result("the calls before this one took much memory"));
+            return;
+        }
         if (client != null) {
             clients.heardFrom(client, call);
         }
@@ -202,6 +206,7 @@ final class Group implements GroupState {
                 record.set(CallRecord.LONG, host.value(), null);
             } else {
                 record.setResult(host.result(), space.clients.results);
+                host.budget.onRecorded(host.result(), record.fingerprint);
             }
             client.records.add(record);
             record.reference = null;
@@ -239,6 +244,7 @@ final class Group implements GroupState {
 
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+        host.budget.renew();
         clocks.advance(elapsedMillis, clusterTime);
         if (!gate.opensBy(clocks.now)) {
             return;

@@ -18,7 +18,8 @@ public interface GroupState {
     int end();
 
     /**
-     * Moves the group's clock on, ends waits whose limits have passed and forgets a bounded number of idle clients.
+     * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number
+     * of idle clients.
      *
      * @param elapsedMillis how long the group has had a primary since the last advance
      * @param clusterTime the primary's reading of the clock that stamps come from

@@ -29,6 +29,8 @@ final class ObjectHost implements Invocation {
     private static final byte[] NO_BYTES = {};
     private static final long NOT_PARKED = -1;
 
+    final EntryBudget budget = new EntryBudget();
+
     private final Clocks clocks;
     private final Images images;
     private final ByteReader arguments = new ByteReader(NO_BYTES);
@@ -80,6 +82,7 @@ final class ObjectHost implements Invocation {
     /** Runs a method that may change the object, or throws {@link Refusal}. */
     void update(Namespace in, long targetKey, StoredObject target, String name, CallView call, Replies to) {
         enter(in, targetKey, target, to);
+        budget.onChange();
         invoke(target, name, call);
         applyTimer();
     }
@@ -168,6 +171,11 @@ final class ObjectHost implements Invocation {
         value = newValue;
         hasValue = true;
         hasResult = false;
+    }
+
+    @Override
+    public void grew(long bytes) {
+        budget.spend(bytes);
     }
 
     @Override

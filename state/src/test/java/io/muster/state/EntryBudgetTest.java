@@ -1,0 +1,67 @@
+package io.muster.state;
+
+import static io.muster.state.Caller.named;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Status;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A node notices that it is full only between log entries, so one entry of small calls must not fill the heap. */
+class EntryBudgetTest {
+    private static final int MIB = 1 << 20;
+    private static final SparseLongs ONE_MIB = new SparseLongs(MIB / Long.BYTES, new int[] {0}, new long[] {1});
+
+    private final Replica group = new Replica();
+
+    @Test
+    void o2_smallCallsThatUnpackAreSpreadOverEntriesAndRunOnce() {
+        List<CallView> merges = calls(i -> named("w" + i, 1).call("map", "m", "merge", "k" + i, ONE_MIB));
+
+        assertThat(inOneEntry(group, merges)).contains(Status.LATER);
+        assertThat(group.state.bytes()).isLessThan(40 * MIB);
+
+        IntStream.range(0, 2).forEach(_ -> inOneEntry(group, merges));
+        assertThat(inOneEntry(group, merges)).doesNotContain(Status.LATER);
+        assertThat(group.call(Caller.reader().call("map", "m", "size"))).isEqualTo(100L);
+    }
+
+    @Test
+    void o2_soAreSmallCallsWithLargeResultsAlikeOnARestoredReplica() {
+        group.send(named("w", 1).call("map", "m", "merge", "k", ONE_MIB));
+        group.send(named("w", 2).call("map", "m", "put", "large", new byte[MIB]));
+        Replica restored = group.restored();
+        List<CallView> calls = calls(i -> i % 2 == 0
+                ? named("w" + i, 1).call("map", "m", "merge", "k", ONE_MIB)
+                : named("w" + i, 1).call("map", "m", "all"));
+
+        assertThat(inOneEntry(group, calls)).contains(Status.LATER);
+        inOneEntry(restored, calls);
+
+        assertThat(group.state.bytes()).isLessThan(40 * MIB);
+        assertThat(restored.digest()).isEqualTo(group.digest());
+    }
+
+    @Test
+    void readersOfOneResultAreNotHeldUp() {
+        group.send(named("w", 1).call("map", "m", "put", "k", new byte[MIB]));
+
+        assertThat(inOneEntry(group, calls(i -> named("w" + i, 1).call("map", "m", "get", "k"))))
+                .doesNotContain(Status.LATER);
+    }
+
+    private static List<CallView> calls(IntFunction<CallView> call) {
+        return IntStream.range(0, 100).mapToObj(call).toList();
+    }
+
+    private static List<Status> inOneEntry(Replica replica, List<CallView> calls) {
+        replica.pass(1);
+        return calls.stream()
+                .map(call -> Status.of(replica.inbox.results.get(replica.send(call))[0]))
+                .toList();
+    }
+}
