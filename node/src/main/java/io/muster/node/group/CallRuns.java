@@ -2,12 +2,16 @@ package io.muster.node.group;
 
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import java.util.Arrays;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds calls to a state a few dozen at a time, so that the state can fetch their data together. */
 final class CallRuns {
+    private static final Logger LOG = LoggerFactory.getLogger(CallRuns.class);
     private static final int RUN = 32;
 
     /** Fewer calls than this gain nothing from it. */
@@ -44,10 +48,16 @@ final class CallRuns {
 
     private int parseRun() {
         int count = 0;
-        for (; count < RUN && envelopes.next(); count++) {
-            envelopes.parseInto(calls[count]);
-            origins[count] = envelopes.origin();
-            tags[count] = envelopes.tag();
+        try {
+            for (; count < RUN && envelopes.next(); count++) {
+                envelopes.parseInto(calls[count]);
+                origins[count] = envelopes.origin();
+                tags[count] = envelopes.tag();
+            }
+        } catch (MalformedException e) {
+            // Stopping would stop every replica, again on each replay. All skip the same calls, and relays resend them.
+            LOG.error("A peer passed on a malformed call: {}", e.getMessage());
+            envelopes.wrap(new byte[0], 0, 0);
         }
         return count;
     }

@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Passes its clients' calls to their groups in batches, and sends them again until they are answered, so that clients
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Relay {
     public static final long TICK_MILLIS = 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
     /** After this long without an answer, the call's route is checked. */
     private static final long SLOW_MILLIS = 100;
@@ -110,7 +114,11 @@ public final class Relay {
     }
 
     public void onReplies(byte[] bytes, int offset, int length) {
-        ReplyBatch.read(bytes, offset, length, replyReader);
+        try {
+            ReplyBatch.read(bytes, offset, length, replyReader);
+        } catch (MalformedException e) {
+            LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
+        }
     }
 
     /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */
