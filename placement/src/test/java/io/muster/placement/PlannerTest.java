@@ -99,7 +99,8 @@ class PlannerTest {
                     .values();
             boolean zonesAreAlike = Collections.max(sizes) <= 2 * Collections.min(sizes) && sizes.size() >= 3;
             assertThat(Layouts.fewestDomains(cluster.map, Member::zone)).isGreaterThanOrEqualTo(zonesAreAlike ? 3 : 2);
-            assertThat(Layouts.mostPeers(cluster.map)).isLessThanOrEqualTo(16);
+            // With only three zones, single replicas are handed over to even out zones of different sizes.
+            assertThat(Layouts.mostPeers(cluster.map)).isLessThanOrEqualTo(zones == 3 ? 13 : 6);
         }
     }
 
