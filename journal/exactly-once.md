@@ -27,6 +27,12 @@ A retry that finds its record changes nothing replicated, not even the client's 
 whether a retry is answered by the primary alone or goes through the log. For the same reason a retry cannot change
 the limit of a wait that is already parked.
 
+Two limits came from a review. A client whose stamp lay in the future was kept until that time: a relay now turns such a
+first attempt back, and a group refuses a retry that is over a day ahead. It cannot be stricter with retries, because a
+cluster that restarts as a whole goes back to the time of its last entry. And a node notices that it is full only between
+log entries, while a call of 40 bytes can unpack to 16 MiB or record as much. One entry of those would have exhausted
+every replica's heap, and again on each replay. After 32 MiB, the rest of an entry's calls are put off and sent again.
+
 ## Measurements
 
 A throwaway harness parsed and applied batches of 1,000 calls on one thread, with 16 groups, JDK 25 and G1. The machine

@@ -38,3 +38,8 @@ Decisions on the way:
 The first check-quorum rule counted only trusted backups. A learner becomes trusted one message after its promotion, so
 with one voter dead the leader saw two of four for an instant and stepped down. The first scripted test of a repair found
 it. What the simulator found later is in `simulator.md`.
+
+The shortcut for new voters was unsafe as first built, which a review found and the simulator's seeds had not. A paused primary
+still listed a node as a learner while the others promoted it and committed on it. The node was wiped, the old primary
+woke and promoted it again, and it then helped to elect a log without the entry. Promotion now waits for a quorum round
+that began after the learner's present life did.
