@@ -20,6 +20,9 @@ slow command fails and starts again, and never writes a backup that is not one i
 With 3 million objects on three local nodes, at a load average near 100 on 32 cores, the pause was 93, 171 and 61 ms, and
 the command took 5.0, 6.5 and 4.7 s for 87 MB.
 
+The test's workers add 1 to 40 counters in turn, so any one instant shows a single step down. With the pause made to let
+calls through, both restores in the test failed on that.
+
 A mistake found by reading: the command warmed its path with a `resume` under its own id. A late copy of that could have
 ended the real pause early and still counted as held. It now uses another id.
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Meter {
     private static final int MAX_DEPTH = 256;
     private static final long MAX_CPU_MILLIS = 200;
-    private static final long MAX_ALLOCATED_MIB = 256;
+    private static final long MAX_ALLOCATED_MIB = 64;
     private static final int MAX_ARRAY_LENGTH = 16 << 20;
     private static final int STEPS_PER_LOOK = 256;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
