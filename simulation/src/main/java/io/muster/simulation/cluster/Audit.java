@@ -1,5 +1,7 @@
 package io.muster.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.muster.node.group.Group;
 import io.muster.placement.ReplicaReport;
 import io.muster.simulation.kernel.Violation;
@@ -17,9 +19,12 @@ final class Audit {
     private final Map<EntryId, List<Copy>> entries = new HashMap<>();
     private final Map<StateId, Digest> digests = new HashMap<>();
 
+    private final Map<List<Long>, EntryId> firstOfTerm = new HashMap<>();
+    private final Map<Integer, Long> answeredThrough = new HashMap<>();
+
     record EntryId(int group, long index, long term) {}
 
-    /** An entry in one machine's log. It may be durable once it is synced, or its process has died. */
+    /** An entry in one machine's log. It may count once it is synced and its replica has recovered, or has died. */
     record Copy(Machine machine, byte[] bytes, BooleanSupplier mayBeDurable) {}
 
     private record StateId(int group, long index) {}
@@ -40,23 +45,32 @@ final class Audit {
             }
         }
         copies.add(copy);
+        firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
     }
 
     /** P1 at its source. The history would show a breach only if power failed within the next millisecond. */
     void applying(ReplicaReport primary) {
         EntryId id = new EntryId(primary.group(), primary.appliedIndex(), primary.term());
-        List<Copy> copies = entries.get(id);
-        if (copies == null) {
-            return; // It is from an earlier term, and perhaps from other voters.
+        boolean firstTime = id.index > answeredThrough.getOrDefault(id.group, 0L);
+        answeredThrough.merge(id.group, id.index, Math::max);
+        if (entries.containsKey(id)) {
+            requireMajority(id, primary);
+        } else if (firstTime) {
+            // An entry of an earlier term is safe only under one of this term.
+            requireMajority(requireNonNull(firstOfTerm.get(List.of((long) id.group, id.term))), primary);
         }
-        long durable = copies.stream()
+    }
+
+    private void requireMajority(EntryId id, ReplicaReport primary) {
+        long durable = entries.getOrDefault(id, List.of()).stream()
                 .filter(copy ->
                         copy.mayBeDurable.getAsBoolean() && primary.voters().contains(copy.machine.id()))
                 .map(Copy::machine)
                 .distinct()
                 .count();
         if (2 * durable <= primary.voters().size()) {
-            throw new Violation(id + " was answered while on the disks of only " + durable + " of " + primary.voters());
+            throw new Violation(
+                    id + " was relied on while on the trusted disks of only " + durable + " of " + primary.voters());
         }
     }
 

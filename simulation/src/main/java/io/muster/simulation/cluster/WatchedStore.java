@@ -1,5 +1,6 @@
 package io.muster.simulation.cluster;
 
+import io.muster.placement.ReplicaReport;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -27,11 +28,16 @@ final class WatchedStore implements Store {
         long ticket = store.written();
         audit.appended(
                 new Audit.EntryId(group, index, term),
-                new Audit.Copy(machine, entry, () -> store.synced() >= ticket || !life.isAlive()));
+                new Audit.Copy(
+                        machine, entry, () -> !life.isAlive() || (store.synced() >= ticket && !isRecovering(group))));
         if (lastIndexByGroup.put(group, index) >= index) {
             machine.reached(Moment.LOG_CUT_BACK);
         }
         machine.reached(lastTermByGroup.put(group, term) < term ? Moment.NEW_TERM_LOGGED : Moment.ENTRY_LOGGED);
+    }
+
+    private boolean isRecovering(int group) {
+        return machine.replica(group).filter(ReplicaReport::recovering).isPresent();
     }
 
     @Override
