@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.Lane;
 import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedClient;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -154,6 +156,37 @@ class ReplicationStoriesTest extends Story {
         within(2 * SECOND, () -> replicaOn(a).lagging().isEmpty());
         assertThat(timesReached(Moment.REFILL_BEGUN)).isBetween(1L, 3L);
         assertThat(a.running().store().logBytes()).isLessThan(20 * LOG_BYTES);
+    }
+
+    @Test
+    void o4_aRefillThatIsHeldUpDelaysNeitherHeartbeatsNorCalls() {
+        long term = replicaOn(a).term();
+        wipe(c);
+        add(200);
+        Cut bulk = network.hold(packet -> packet.lane() == Lane.BULK);
+        c.start();
+        within(5 * SECOND, () -> bulk.heldPackets() > 0);
+
+        for (int second = 1; second <= 5; second++) {
+            Answer add = clientOf(b).call(ADD);
+            within(50 * MILLISECOND, add::isGiven);
+            world.runFor(SECOND);
+            assertThat(replicaOn(c).primary()).isEqualTo(a.id());
+        }
+        bulk.heal();
+        untilHealthy();
+        assertThat(replicaOn(c).term()).isEqualTo(term);
+    }
+
+    @Test
+    void j4_nodesThatWerePausedTogetherDoNotBlameEachOther() {
+        long term = replicaOn(a).term();
+        List<Runnable> resumes = cluster.members().stream().map(Machine::pause).toList();
+        world.runFor(10 * SECOND);
+        resumes.forEach(Runnable::run);
+        world.runFor(3 * SECOND);
+
+        assertThat(cluster.members()).allMatch(machine -> replicaOn(machine).term() == term);
     }
 
     private long addsInOneSecond() {

@@ -1,0 +1,43 @@
+# Planted bugs
+
+A simulator that passes proves little until it is seen to fail. Twenty protocol bugs were planted one at a time in a scratch
+copy, and `muster simulate --runs 3000` ran from seed 1 until its first failure. Times include the JVM's start, on 3 or 4
+threads of a very busy machine. Without a bug, the same build passed seeds 1 to 1,000, and seed 2,962.
+
+"At first" is the failing seed in an earlier build, which had no probes and no durability check. Three bugs were planted in a
+cruder form then, and have no figure.
+
+| Bug | Change | At first | Seed | Seconds | Caught by |
+|---|---|---|---|---|---|
+| A backup acknowledges before its sync | `Follower`: `return Math.min(state.durableIndex(), Math.max(matchedIndex, state.commit()));` becomes `return Math.max(matchedIndex, state.commit());` | 69 | 3 | 2 | Durability |
+| The primary counts itself before its sync | `Leader`: `quorum(state.durableIndex(),` becomes `quorum(log.lastIndex(),` | 82 | 4 | 2 | Durability |
+| Vote while recovering | `Election`: `state.isTrusted() && request.term() == state.term()` becomes `request.term() == state.term()` | 36 | 11 | 4 | Invariant: a committed entry is never replaced |
+| Trust an old disk | `RaftState`: `return trustedLineage == host.lineage();` becomes `return !lost;` | 33 | 4 | 2 | Invariant: a committed entry is never replaced |
+| Read without a quorum | `Primary`: `&& reads.getFirst().round() <= confirmed` is deleted | 1,124 | 22 | 7 | Linearizability |
+| Read before a commit in this term | `Leader`: `return Math.max(state.commit(), firstIndex);` becomes `return state.commit();` | 15 | 2 | 2 | Linearizability |
+| Records left out of a snapshot | `SavedClient`: `recordsLeft = client.records.size();` becomes `recordsLeft = client.waits > 0 ? client.records.size() : 0;` |  | 4 | 2 | Digests |
+| Records lost in a split | `Clients`: `(record.slot >= firstSlot ? copy.records : kept).add(record);` becomes `if (record.slot < firstSlot) kept.add(record); else if (record.form == CallRecord.PARKED) copy.records.add(record);` |  | 14 | 5 | Training run |
+| Floor not kept | `Group`: `client != null && call.sequence() < client.floor` becomes `client != null && false` | 6 | 10 | 3 | Training run |
+| Horizon ignored | `Group`: `generated && call.stamp() < clocks.horizon` becomes `generated && false` | 78 | 93 | 11 | Linearizability |
+| Commit an earlier term's entry | `Leader`: `agreed >= firstIndex && agreed > state.commit()` becomes `agreed > state.commit()` | none of 3,000 | 2 | 2 | Durability |
+| Two membership changes at once | `Leader`: `&& state.committedMembership().version() == log.membership().version()` is deleted | 2,929 | 2,962 | 84 | Invariant: a committed entry is never replaced |
+| A split's child is always trusted | `Replica`: `recovery == null && splitIndex > parent.trustedAfter();` becomes `true;`<br>`Replica`: `firstLife ? parent.trustedLineage() : 0, 0, parent.lost()` becomes `host.lineage(), 0, false` |  | 180 | 34 | Invariant: a committed entry is never replaced |
+| Drop a namespace without the seal | `NamespaceDrops`: `step.sealed() ? "drop" : "seal"` becomes `"drop"` | 34 | 459 | 33 | End of a namespace |
+| The client restamps a retry | `Call`: `identity == Identity.GENERATED && !retry` becomes `identity == Identity.GENERATED` | 448 | 93 | 12 | Linearizability |
+| Vote for any log | `Election`: `boolean advanced = !request.last().isBefore(state.log.last());` becomes `boolean advanced = true;` | 4 | 3 | 2 | Linearizability |
+| Recover on one witness | `Recovery`: `testimonies.keySet().containsAll(witnesses())` becomes `(witnesses().isEmpty() \|\| !testimonies.isEmpty())` | 261 | 1 | 4 | Invariant: a committed entry is never replaced |
+| Count a recovering backup's acknowledgement | `Leader`: `feed.trusted ? feed.matchIndex : 0` becomes `feed.matchIndex` | none of 3,000 | 15 | 6 | Durability |
+| Vote twice in a term | `RaftState`: `return votedFor == node;` becomes `return true;` | 5 | 4 | 2 | Invariant: a term has one leader |
+| No check that the group owns the object | `Group`: `if (slot < start \|\| slot >= end) {` becomes `if (false) {` | 8 | 4 | 3 | Linearizability |
+
+## What had to be strengthened
+
+Two bugs survived 3,000 seeds. Each does harm only after several more faults in an exact order, so the durability check now
+looks for them at the source. A primary that is the first to answer from an earlier term's entry must have an entry of its own
+term on a majority. And a copy on a replica that is still recovering does not count towards a majority.
+
+Two membership changes at once is still the slowest to catch, at about 3,000 seeds. It needs a partition in the middle of a move.
+`ReplicaTest.m1_aDeadVoterIsReplacedOneStepAtATime` tests the rule directly.
+
+The seeds had not found two real bugs that a review did: a deposed primary that vouches for a wiped voter (`recovery.md`), and one
+entry that exhausts the heap (`exactly-once.md`). The simulator's values are small, and its deposed primaries sleep for less time than a move takes.
