@@ -81,6 +81,38 @@ A plan is worked out in steps, one a tick. At 999 nodes the longest step took th
 run in one JVM: a join that halves every group, 25 ms and 7.6 ms; a death, 11 ms and 3.5 ms; a lost zone, 5.7 ms and 3.3 ms.
 Whole plans took 10 to 66 ms. The aim was a few milliseconds a step, which cold code and 8,000 groups miss.
 
+## Whole nodes in the simulator
+
+`ScaleTest -Dnodes=N` runs the shipped nodes, with replication and disks, in three zones and with no objects. The grace periods are
+3 s and 30 s, and the times below include them. Each figure is from one run. Heap is the JVM's, divided by the nodes, and includes
+each node's simulated disk.
+
+| Nodes | Idle packets a node a second (most) | Idle bytes a node a second | Heap a node | Of which disk | Map |
+|---|---|---|---|---|---|
+| 48 | 53 (56) | 3,155 | 0.4 MB | 0.05 MB | 8 KB |
+| 200 | 54 (71) | 3,155 | 0.7 MB | 0.1 MB | 37 KB |
+| 1,000 | 54 (76) | 3,154 | 2.3 MB | 0.4 MB | 201 KB |
+
+Idle traffic is flat, and an idle directory logs nothing. Memory is not flat: it grows by about 2 KB for each node in the cluster,
+most likely because every node holds the whole map. The map's size is taken after a join that halved every group.
+
+| Nodes | Event | Until settled | Directory's log entries | Map versions | Sent by each node, idle traffic included |
+|---|---|---|---|---|---|
+| 48 | join (halves every group) | 11 s | 165 | 220 | 80 KB |
+| | death | 12 s | 49 | 48 | 84 KB |
+| | zone lost | 46 s | 443 | 442 | 286 KB |
+| 200 | join (halves every group) | 13 s | 367 | 841 | 127 KB |
+| | death | 12 s | 39 | 39 | 78 KB |
+| | zone lost | 48 s | 1,425 | 1,546 | 373 KB |
+| 1,000 | join (halves every group) | 20 s | 442 | 4,030 | 424 KB |
+| | death | 26 s | 65 | 50 | 167 KB |
+| | zone lost | not measured | | | |
+
+At all three sizes, with the directory's three nodes switched off, a new client's call was answered, and so was the next after
+that group's primary died too.
+
+With exactly three zones, a long history of joins and deaths leaves up to 13 peers on a node; with four or six zones, 6.
+
 ## On real processes
 
 One 32-core machine that was busy with other work, so the latencies are upper bounds. No run had a failed call or a wrong answer.
