@@ -45,7 +45,7 @@ public final class Node {
     /** A node that hears no peer for this long after its start goes by its own cluster time. */
     private static final long START_ALONE_MILLIS = 1000;
 
-    /** Time for a stopping node's last redirects and replies to get out. */
+    /** Time for a stopping node's last clients to move, and then again for its last replies to get out. */
     private static final long LINGER_MILLIS = 200;
 
     private static final long HOUSEKEEPING_MILLIS = 40;
@@ -72,7 +72,7 @@ public final class Node {
     private boolean hadInput;
     private long nextTickAt;
     private long nextHousekeepingAt;
-    private long lastLedAt;
+    private long lastNeededAt;
 
     /** Restores the snapshots and replays the log, which takes time in proportion to the data. */
     public Node(Seat seat, Store.Contents contents, NodeSettings settings, Surroundings outside) {
@@ -173,14 +173,12 @@ public final class Node {
     /** Hands over this node's primaries and sends its clients elsewhere. */
     public void beginShutdown() {
         stopping = true;
-        serving = false;
-        lastLedAt = clock.now();
         condition.stop();
-        relays.tellAll(Relay::moveEveryoneOn);
+        relays.tellAll(Relay::beginLeaving);
     }
 
     public boolean isReadyToStop() {
-        return stopping && clock.now() - lastLedAt >= LINGER_MILLIS;
+        return stopping && clock.now() - lastNeededAt >= 2 * LINGER_MILLIS;
     }
 
     public boolean isRemoved() {
@@ -192,7 +190,7 @@ public final class Node {
     }
 
     public boolean isServing() {
-        return serving;
+        return serving && !stopping;
     }
 
     /** Sets what an operator gets from {@code $node activity}. The node does not look inside. */
@@ -259,9 +257,7 @@ public final class Node {
         fencing.tick();
         nextTickAt = (now / TICK_MILLIS + 1) * TICK_MILLIS;
         groups.tick();
-        if (stopping && groups.hasGroupToHandOver()) {
-            lastLedAt = now;
-        }
+        moveClientsOn(now);
         if (!serving && !stopping && now - startedAt >= START_ALONE_MILLIS) {
             serving = true;
         }
@@ -269,6 +265,18 @@ public final class Node {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
             housekeeper.tick();
         }
+    }
+
+    /** Calls are relayed as usual while the clients move, so that none waits for its new connection. */
+    private void moveClientsOn(long now) {
+        boolean moving = relays.haveClientsToMove();
+        if (moving) {
+            relays.tellAll(Relay::moveSomeOn);
+        }
+        if (!stopping || moving || groups.hasGroupToHandOver()) {
+            lastNeededAt = now;
+        }
+        serving &= now - lastNeededAt < LINGER_MILLIS;
     }
 
     private final class RelayHome implements Home {
@@ -372,9 +380,9 @@ public final class Node {
 
         @Override
         public void useMap(ClusterMap newer) {
-            if (isDraining(newer) && !isDraining(map)) {
+            if (!stopping && isDraining(newer) != isDraining(map)) {
                 // A new welcome lists today's nodes. Later, all those that a client knows may be gone.
-                relays.tellAll(Relay::moveEveryoneOn);
+                relays.tellAll(isDraining(newer) ? Relay::beginLeaving : Relay::stay);
             }
             map = newer;
             router.useMap(newer);

@@ -40,6 +40,10 @@ final class Relays {
         all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
     }
 
+    boolean haveClientsToMove() {
+        return all.stream().anyMatch(hosted -> hosted.relay().hasClientsToMove());
+    }
+
     /**
      * Replies to a relay that only an earlier run of this node had are dropped. So are those that come faster than the
      * relays take them, which ask again.

@@ -17,7 +17,9 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Relay {
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int LARGE_BYTES = 16 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
+    private static final int MOVE_STEPS = 200;
     private static final int SPARE_BUFFERS = 16;
 
     final Home home;
@@ -60,6 +63,9 @@ public final class Relay {
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private final ReplyBatch.Reader replyReader = this::onReply;
     private CallMeter meter = CallMeter.NONE;
+    private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
+    private boolean leaving;
+    private int movedAtOnce;
     private int[] groupIds;
     private long nextScanAt;
 
@@ -150,9 +156,34 @@ public final class Relay {
         });
     }
 
-    /** This node is stopping. */
-    public void moveEveryoneOn() {
-        List.copyOf(sessions).forEach(Session::tellToMoveOn);
+    /** This node is stopping or draining: new clients are sent elsewhere at once, and the others by {@link #moveSomeOn}. */
+    public void beginLeaving() {
+        leaving = true;
+        toMove.clear();
+        toMove.addAll(sessions);
+        movedAtOnce = Math.ceilDiv(sessions.size(), MOVE_STEPS);
+    }
+
+    /** The drain was cancelled. */
+    public void stay() {
+        leaving = false;
+        toMove.clear();
+    }
+
+    /** A few at a time, since thousands of handshakes at once would hold up every call on the other nodes. */
+    public void moveSomeOn() {
+        for (int i = 0; i < movedAtOnce && !toMove.isEmpty(); i++) {
+            toMove.remove().tellToMoveOn();
+        }
+    }
+
+    /** Any thread may ask. */
+    public boolean hasClientsToMove() {
+        return !toMove.isEmpty();
+    }
+
+    boolean isLeaving() {
+        return leaving;
     }
 
     void onCall(Session session, Role role, long requestId, byte[] bytes, int offset, int length) {

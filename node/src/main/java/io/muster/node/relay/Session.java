@@ -137,6 +137,9 @@ public final class Session {
             sayGoodbye(Status.DENIED, "the token is missing or wrong");
         } else {
             sendFrame(Frames.WELCOME, this::writeWelcome);
+            if (relay.isLeaving()) {
+                tellToMoveOn();
+            }
         }
     }
 
