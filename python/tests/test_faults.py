@@ -12,6 +12,7 @@ from proxy import Proxy
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
+from muster._engine import homecoming
 from muster._wire import frames
 
 
@@ -156,3 +157,16 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
         assert asyncio.run(read(by_name)) == [large, None] * 2
         with muster.Client(proxy.address, **settings) as client, fails_with(DidNotHappenError, Status.DENIED):
             client.ready()
+
+
+def test_a_client_goes_back_to_the_node_that_it_had_to_leave(cluster, run, monkeypatch):
+    monkeypatch.setattr(homecoming, "_FIRST_WAIT", 0.5)
+    with Proxy(cluster.nodes[0]) as one, Proxy(cluster.nodes[1]) as other:
+        with muster.Client([one.address, other.address], nodes="only-given", namespace=run) as client:
+            counter = client.counter("c")
+            counter.add()
+            first = client.node
+            (one if first == one.address else other).cut()
+            assert counter.add() == 2
+            assert client.node != first
+            eventually(lambda: counter.add() and client.node == first)

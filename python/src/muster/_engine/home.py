@@ -9,6 +9,7 @@ from .._wire import frames
 from .addresses import Addresses
 from .calls import GeneratedId
 from .channel import Channel
+from .homecoming import Homecoming
 from .silence import Silence
 from .timing import NEVER, backoff, draw
 
@@ -40,6 +41,7 @@ class Home:
         self._attempts: list[Channel] = []
         self._engine = engine
         self._addresses = Addresses(engine.settings)
+        self._homecoming = Homecoming()
         self._ever_welcomed = False
         self._told_to_move = False
         self._setbacks = 0
@@ -59,6 +61,9 @@ class Home:
             if now >= self._next_attempt_at:
                 self._attempt(now)
             due = min(due, self._next_attempt_at)
+        elif busy and not self._attempts and now >= self._homecoming.try_at:
+            self._open(self._homecoming.begin_try(now), now)
+            due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
         return due
@@ -91,7 +96,7 @@ class Home:
         channel.welcomed_at = channel.cluster_time_at = now
         self._addresses.learn(channel.address, welcome.others)
         if self._needs_node():
-            self._adopt(channel)
+            self._adopt(channel, now)
         if not self._ever_welcomed:
             self._ever_welcomed = True
             fairer = self._addresses.spread(welcome.others, now)
@@ -140,7 +145,7 @@ class Home:
         for attempt in list(self._attempts):
             if attempt.id is not None:
                 if not busy or self._needs_node() or now >= attempt.welcomed_at + _QUIET_MOVE_LIMIT:
-                    self._adopt(attempt)
+                    self._adopt(attempt, now)
                     return NEVER
                 due = min(due, attempt.welcomed_at + _QUIET_MOVE_LIMIT)
             elif now >= attempt.opened_at + _ATTEMPT_LIMIT:
@@ -149,7 +154,8 @@ class Home:
                 due = min(due, attempt.opened_at + _ATTEMPT_LIMIT)
         return due
 
-    def _adopt(self, channel: Channel) -> None:
+    def _adopt(self, channel: Channel, now: float) -> None:
+        self._homecoming.moved(channel.address, self._needs_node(), now)
         self._attempts.remove(channel)
         self.close()
         self.current = channel

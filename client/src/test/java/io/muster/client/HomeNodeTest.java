@@ -63,6 +63,31 @@ class HomeNodeTest {
     }
 
     @Test
+    void aClientGoesBackToTheNodeThatItHadToLeave() {
+        String first = waitOn(muster).address;
+        cluster.silent.add(first);
+        cluster.run(1000);
+        assertThat(muster.node()).isPresent().get().isNotEqualTo(first);
+        cluster.silent.remove(first);
+        cluster.run(4000);
+        assertThat(cluster.connections).hasSize(2);
+        cluster.run(7000);
+        assertThat(muster.node()).contains(first);
+        cluster.run(100_000);
+        assertThat(cluster.connections).hasSize(3);
+    }
+
+    @Test
+    void aNodeThatStaysAwayIsGivenUpAndCostsNoConnection() {
+        cluster.silent.add(waitOn(muster).address);
+        cluster.run(1000);
+        Connection refuge = cluster.next().connection();
+        cluster.run(3_000_000);
+        assertThat(cluster.connections).hasSize(2 + 6);
+        assertThat(refuge.closed).isFalse();
+    }
+
+    @Test
     void shortDeadlinesDoNotHideASilentNode() {
         muster.ready();
         cluster.run(0);

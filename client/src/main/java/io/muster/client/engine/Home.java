@@ -30,6 +30,7 @@ final class Home {
     private final String authToken;
     private final Suspects suspects;
     private final Addresses addresses;
+    private final Homecoming homecoming;
     private final Silence silence = new Silence();
 
     /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
@@ -49,6 +50,7 @@ final class Home {
         authToken = settings.authToken();
         suspects = environment.suspects();
         addresses = new Addresses(settings, suspects, environment.random());
+        homecoming = new Homecoming(environment.random());
         Namespace namespace = settings.namespace();
         clusterId = namespace == null ? null : namespace.clusterId();
     }
@@ -79,6 +81,9 @@ final class Home {
                 due = Math.min(due, now + ATTEMPT_LIMIT);
             }
             due = Math.min(due, nextAttemptAt);
+        } else if (busy && attempts.isEmpty() && homecoming.isDue(now)) {
+            open(homecoming.beginTry(now), now);
+            due = now + ATTEMPT_LIMIT;
         }
         if (busy && current != null) {
             silence.expectAnswer(now);
@@ -136,7 +141,7 @@ final class Home {
         channel.setClusterTime(welcome.clusterTime(), now);
         addresses.learn(channel.address, welcome.nodes());
         if (needsNode()) {
-            adopt(channel);
+            adopt(channel, now);
         }
         if (!everWelcomed) {
             everWelcomed = true;
@@ -205,7 +210,7 @@ final class Home {
         for (Channel attempt : List.copyOf(attempts)) {
             if (attempt.id != null) {
                 if (!busy || needsNode() || now >= attempt.welcomedAt + QUIET_MOVE_LIMIT) {
-                    adopt(attempt);
+                    adopt(attempt, now);
                     return NEVER;
                 }
                 due = Math.min(due, attempt.welcomedAt + QUIET_MOVE_LIMIT);
@@ -218,7 +223,8 @@ final class Home {
         return due;
     }
 
-    private void adopt(Channel channel) {
+    private void adopt(Channel channel, long now) {
+        homecoming.moved(channel.address, needsNode(), now);
         attempts.remove(channel);
         close();
         current = channel;
