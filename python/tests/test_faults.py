@@ -161,12 +161,15 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
 
 def test_a_client_goes_back_to_the_node_that_it_had_to_leave(cluster, run, monkeypatch):
     monkeypatch.setattr(homecoming, "_FIRST_WAIT", 0.5)
-    with Proxy(cluster.nodes[0]) as one, Proxy(cluster.nodes[1]) as other:
-        with muster.Client([one.address, other.address], nodes="only-given", namespace=run) as client:
-            counter = client.counter("c")
-            counter.add()
-            first = client.node
-            (one if first == one.address else other).cut()
-            assert counter.add() == 2
-            assert client.node != first
-            eventually(lambda: counter.add() and client.node == first)
+    with (
+        Proxy(cluster.nodes[0]) as one,
+        Proxy(cluster.nodes[1]) as other,
+        muster.Client([one.address, other.address], nodes="only-given", namespace=run) as client,
+    ):
+        counter = client.counter("c")
+        counter.add()
+        first = client.node
+        (one if first == one.address else other).cut()
+        assert counter.add() == 2
+        assert client.node != first
+        eventually(lambda: counter.add() and client.node == first)
