@@ -72,7 +72,7 @@ public final class Survey {
 
     /** Throws if the only answers were refusals of our credentials, as no wait would mend that. */
     private Optional<ClusterMap> firstMap() {
-        clients.get(); // Unreadable credentials are reported here, and not lost on another thread.
+        Muster.Builder _ = clients.get(); // Unreadable credentials are reported here, and not lost on another thread.
         denial = null;
         CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
         CompletableFuture<?>[] all = seeds.stream()
