@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class Survey {
     public static final Duration USUAL_TIMEOUT = Duration.ofSeconds(2);
 
+    /** The first answer also pays for loading a cold JVM's classes and setting up TLS, which is not a node's fault. */
+    private static final int FIRST_ANSWER_TIMEOUTS = 4;
+
     private final List<String> seeds;
     private final Supplier<Muster.Builder> clients;
     private final Duration timeout;
@@ -67,7 +70,11 @@ public final class Survey {
 
     /** A client that talks to this node and no other. */
     Muster clientOf(String address) {
-        return clients.get().addresses(address).pinned().deadline(timeout).build();
+        return clientOf(address, timeout);
+    }
+
+    private Muster clientOf(String address, Duration deadline) {
+        return clients.get().addresses(address).pinned().deadline(deadline).build();
     }
 
     /** Throws if the only answers were refusals of our credentials, as no wait would mend that. */
@@ -77,7 +84,8 @@ public final class Survey {
         CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
         CompletableFuture<?>[] all = seeds.stream()
                 .map(seed -> CompletableFuture.runAsync(
-                        () -> mapAt(seed, Operation.NODE_TYPE).ifPresent(map -> first.complete(Optional.of(map))),
+                        () -> mapAt(seed, Operation.NODE_TYPE, timeout.multipliedBy(FIRST_ANSWER_TIMEOUTS))
+                                .ifPresent(map -> first.complete(Optional.of(map))),
                         Thread::startVirtualThread))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(first, CompletableFuture.allOf(all)).join();
@@ -92,36 +100,37 @@ public final class Survey {
     private ClusterMap newestMap(ClusterView view) {
         ClusterMap known = view.map();
         return Optional.ofNullable(known.addressOf(view.health().primaryOf(Slots.DIRECTORY)))
-                .flatMap(primary -> mapAt(primary, SystemTypes.CLUSTER))
+                .flatMap(primary -> mapAt(primary, SystemTypes.CLUSTER, timeout))
                 .or(() -> view.statuses().values().stream()
                         .filter(status -> status.mapVersion() > known.version())
                         .max(Comparator.comparingLong(NodeStatus::mapVersion))
                         .map(status -> known.addressOf(status.node()))
-                        .flatMap(address -> mapAt(address, Operation.NODE_TYPE)))
+                        .flatMap(address -> mapAt(address, Operation.NODE_TYPE, timeout)))
                 .orElse(known);
     }
 
     private void askMembers(ClusterMap map, List<Member> members, Map<Integer, NodeStatus> statuses) {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            members.forEach(member -> threads.execute(() -> read(member.address(), Operation.NODE_TYPE, "status")
-                    .filter(answer -> answer.clusterId().equals(map.clusterId()))
-                    .map(answer -> NodeStatus.decode(answer.bytes()))
-                    .filter(status -> status.node() == member.id())
-                    .ifPresent(status -> statuses.put(member.id(), status))));
+            members.forEach(member ->
+                    threads.execute(() -> read(member.address(), Operation.NODE_TYPE, "status", timeout)
+                            .filter(answer -> answer.clusterId().equals(map.clusterId()))
+                            .map(answer -> NodeStatus.decode(answer.bytes()))
+                            .filter(status -> status.node() == member.id())
+                            .ifPresent(status -> statuses.put(member.id(), status))));
         }
     }
 
-    private Optional<ClusterMap> mapAt(String address, String type) {
-        return read(address, type, "map").map(answer -> ClusterMap.decode(answer.bytes()));
+    private Optional<ClusterMap> mapAt(String address, String type, Duration limit) {
+        return read(address, type, "map", limit).map(answer -> ClusterMap.decode(answer.bytes()));
     }
 
     private record Answer(String clusterId, byte[] bytes) {}
 
-    private Optional<Answer> read(String address, String type, String method) {
+    private Optional<Answer> read(String address, String type, String method, Duration limit) {
         try (Socket probe = new Socket();
-                Muster node = clientOf(address)) {
+                Muster node = clientOf(address, limit)) {
             // A client would keep trying a closed port until its deadline.
-            probe.connect(Address.parse(address).resolve(), Math.clamp(timeout.toMillis(), 1, Integer.MAX_VALUE));
+            probe.connect(Address.parse(address).resolve(), Math.clamp(limit.toMillis(), 1, Integer.MAX_VALUE));
             return Optional.ofNullable((byte[]) node.read(type, Joining.NAME, method))
                     .map(bytes -> new Answer(node.clusterId().orElseThrow(), bytes));
         } catch (MusterException e) {
