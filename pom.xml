@@ -11,7 +11,7 @@
     <license><name>Apache-2.0</name></license>
   </licenses>
 
-  <!-- A module may depend only on modules above it; Maven refuses a cycle. -->
+  <!-- A module may depend only on modules above it, which ModuleOrderTest checks. -->
   <modules>
     <module>protocol</module>
     <module>client</module>
