@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -110,6 +111,11 @@ class BackupIT {
             assertThat(muster.counter("ada").getAndIncrement()).isEqualTo(2);
             runManual(cluster, "restore").fails(1, "not empty");
         }
+    }
+
+    @AfterAll
+    static void deleteClusters() throws Exception {
+        Leftovers.clear(folder);
     }
 
     private static void fill(LocalCluster cluster, Muster muster) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.protocol.Limits;
 import java.nio.file.Files;
@@ -32,7 +33,7 @@ class CommandsIT {
 
     @AfterAll
     static void deleteCluster() throws Exception {
-        cluster.delete();
+        Leftovers.clear(scratch);
     }
 
     @Test
@@ -98,7 +99,7 @@ class CommandsIT {
         shell.run("call counter c add 1 --nonsense").fails(2, "--nonsense");
         shell.run("status --cluster nowhere").fails(2, "HOST:PORT");
         shell.run("force-recovery 0").fails(2, "--accept-data-loss");
-        String closed = "127.0.0.1:" + LocalCluster.freePorts();
+        String closed = "127.0.0.1:" + SparePorts.reserve();
         shell.run("call counter c get --timeout 300ms --cluster", closed).fails(3, closed);
         shell.run("status --cluster", closed).fails(3, closed);
     }
@@ -127,7 +128,7 @@ class CommandsIT {
     @Test
     void aNodeRefusesATakenPortATakenFolderAndAnotherClustersFolder() throws Exception {
         String taken = cluster.node(0).address();
-        String free = "127.0.0.1:" + LocalCluster.freePorts();
+        String free = "127.0.0.1:" + SparePorts.reserve();
         Path other = scratch.resolve("other");
         shell.run("init --cluster-id other --members", free, "--address", free, "--data", other)
                 .succeeds();
@@ -147,7 +148,7 @@ class CommandsIT {
 
     @Test
     void d5_aBlankNodeNeverFoundsAClusterAndFlagsBeatTheEnvironmentWhichBeatsTheFile() throws Exception {
-        String settings = "listen=127.0.0.1:" + LocalCluster.freePorts() + "\ndata=" + scratch.resolve("from-file");
+        String settings = "listen=127.0.0.1:" + SparePorts.reserve() + "\ndata=" + scratch.resolve("from-file");
         Path file = Files.writeString(scratch.resolve("node.properties"), settings, UTF_8);
         Shell withVariable =
                 shell.with("MUSTER_DATA", scratch.resolve("from-variable").toString());

@@ -21,9 +21,7 @@ class ForestIT {
 
     @AfterEach
     void deleteCluster() throws IOException {
-        if (LocalCluster.existsIn(scratch.resolve("cluster"))) {
-            LocalCluster.open(scratch.resolve("cluster")).delete();
-        }
+        Leftovers.clear(scratch);
     }
 
     @Test

@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -60,8 +58,8 @@ class JavaClientIT {
     }
 
     @AfterAll
-    static void stop() {
-        cluster.close();
+    static void stop() throws IOException {
+        cluster.delete();
         muster.close();
     }
 
@@ -73,11 +71,7 @@ class JavaClientIT {
 
     @Test
     void theManualsExamplesRunOnTheClientsJarAlone() throws Exception {
-        String examples = Pattern.compile("(?s)```java\n(.*?)```")
-                .matcher(Files.readString(Path.of("../docs/java-client.md")))
-                .results()
-                .map(example -> example.group(1))
-                .collect(Collectors.joining());
+        String examples = String.join("", Manual.blocks("java-client.md", "java"));
         Path source = Files.writeString(folder.resolve("Examples.java"), """
                 import io.muster.client.*;
                 import java.time.*;
@@ -85,22 +79,19 @@ class JavaClientIT {
                 import java.util.concurrent.*;
                 class Examples { public static void main(String... args) { String addresses = args[0]; %s } }
                 """.formatted(examples));
-        try (DirectoryStream<Path> jars = Files.newDirectoryStream(Path.of("../client/target"), "*.jar")) {
-            String java =
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
-            Process run = new ProcessBuilder(
-                            java,
-                            "--source",
-                            "17",
-                            "-cp",
-                            jars.iterator().next().toString(),
-                            source.toString(),
-                            cluster.node(0).address())
-                    .redirectErrorStream(true)
-                    .start();
-            assertThat(run.inputReader().lines().toList())
+        try (DirectoryStream<Path> jars =
+                Files.newDirectoryStream(Path.of("../client/target"), "muster-client-*[0-9].jar")) {
+            String jar = jars.iterator().next().toString();
+            assertThat(Manual.run(
+                                    Shell.JAVA,
+                                    "--source",
+                                    "17",
+                                    "-cp",
+                                    jar,
+                                    source.toString(),
+                                    cluster.node(0).address())
+                            .lines())
                     .containsExactly("0 0 [1, 2, 3]", "NO_ANSWER", "0", "false", "5", "5");
-            assertThat(run.waitFor()).isZero();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
+import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -127,7 +128,7 @@ class LocalClusterIT {
     void aNodeComesBackAtANewAddressAndSigtermIsASuccess() throws Exception {
         LocalCluster cluster = start(3);
         cluster.node(2).stop();
-        String moved = "127.0.0.1:" + LocalCluster.freePorts();
+        String moved = "127.0.0.1:" + SparePorts.reserve();
         try (Shell.Started node =
                 shell.start("node --listen", moved, "--data", cluster.node(2).data())) {
             JsonNode status = shell.run("status --json --wait 90s").json();
@@ -142,7 +143,7 @@ class LocalClusterIT {
 
     private LocalCluster start(int nodes) throws Exception {
         new Shell(scratch)
-                .run("local start --nodes", nodes, "--port", LocalCluster.freePorts(), "--dir", folder)
+                .run("local start --nodes", nodes, "--port", SparePorts.reserve(), "--dir", folder)
                 .succeeds();
         LocalCluster cluster = LocalCluster.open(folder);
         shell = new Shell(scratch).with("MUSTER_CLUSTER", String.join(",", cluster.addresses()));

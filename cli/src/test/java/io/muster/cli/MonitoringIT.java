@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.server.net.Address;
 import java.io.IOException;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Needs curl and Chromium, which .ci/run installs. */
 @Timeout(180)
 class MonitoringIT {
     private static final String MARKUP = "<img src=x>\u001b[2J";
@@ -55,11 +55,12 @@ class MonitoringIT {
     static void deleteCluster() throws Exception {
         muster.close();
         night.close();
-        cluster.delete();
+        Leftovers.clear(scratch);
     }
 
     @Test
     void theManualsExamplesRun() throws Exception {
+        Tools.require("curl", "--version");
         Manual.checkSessions(
                 "monitoring.md",
                 Map.of(
@@ -94,10 +95,12 @@ class MonitoringIT {
 
     @Test
     void aBrowserShowsNamesAsText() throws Exception {
+        Tools.require("chromium", "--version");
         String page = Manual.run(
                 "chromium",
                 "--headless",
-                "--no-sandbox",
+                // Chromium refuses to start its sandbox as root.
+                System.getProperty("user.name").equals("root") ? "--no-sandbox" : "--no-first-run",
                 "--disable-background-networking",
                 "--user-data-dir=" + scratch.resolve("browser"),
                 "--virtual-time-budget=1500",
@@ -151,7 +154,7 @@ class MonitoringIT {
                         "node --data",
                         scratch.resolve("other"),
                         "--listen",
-                        "127.0.0.1:" + LocalCluster.freePorts(),
+                        "127.0.0.1:" + SparePorts.reserve(),
                         "--http-port",
                         Address.parse(http).port())
                 .fails(1, "cannot listen on " + http);

@@ -42,18 +42,14 @@ class OwnTypesIT {
     }
 
     @AfterAll
-    static void stop() {
-        cluster.close();
+    static void stop() throws IOException {
+        cluster.delete();
     }
 
     @Test
     void theManualsExamplesRun() throws Exception {
         String manual = Files.readString(Path.of("../docs/own-types.md"));
-        List<String> java = Pattern.compile("(?s)```java\n(.*?)```")
-                .matcher(manual)
-                .results()
-                .map(block -> block.group(1))
-                .toList();
+        List<String> java = Manual.blocks("own-types.md", "java");
         Path jar = UserJars.build(folder, "Tally", java.get(0) + java.get(1));
         for (var step : Pattern.compile("\\$ muster (.*)\n(.*)")
                 .matcher(manual)
@@ -68,20 +64,20 @@ class OwnTypesIT {
                 import io.muster.types.TypeKit;
                 void main(String... nodes) { try (Muster muster = Muster.connect(nodes[0])) { %s } }
                 """.formatted(java.get(2) + java.get(3)));
-        String launcher =
-                Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process run = new ProcessBuilder(
-                        launcher,
-                        "-cp",
-                        "target/muster.jar" + File.pathSeparator + jar,
-                        worker.toString(),
-                        cluster.node(0).address())
-                .redirectErrorStream(true)
-                .start();
-        assertThat(run.inputReader().lines().toList()).containsExactly("2 red", "blue");
+        String classPath = "target/muster.jar" + File.pathSeparator + jar;
+        assertThat(Manual.run(
+                                Shell.JAVA,
+                                "-cp",
+                                classPath,
+                                worker.toString(),
+                                cluster.node(0).address())
+                        .lines())
+                .containsExactly("2 red", "blue");
+
+        Tools.require("python3", "-c", "import sys; assert sys.version_info >= (3, 9)");
         String python =
                 "import sys; sys.path.insert(0, '../python/src'); import muster; client = muster.Client(sys.argv[1])\n"
-                        + manual.split("```python\n", -1)[1].split("```", -1)[0];
+                        + Manual.blocks("own-types.md", "python").getFirst();
         assertThat(Manual.run("python3", "-B", "-c", python, cluster.node(0).address()))
                 .isEqualTo("3 {'red': 3} red");
     }

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Needs redis-server, redis-cli, redis-benchmark and redis-py, which .ci/run installs. */
 @Timeout(180)
 class RedisPortIT {
     /** Debian's own, which is the one that sees Debian's redis-py. */
@@ -53,6 +52,8 @@ class RedisPortIT {
 
     @Test
     void theManualsExamplesRun() throws Exception {
+        Tools.require("redis-cli", "--version");
+        Tools.require(PYTHON, "-c", "import redis");
         Manual.checkSessions(
                 "redis.md",
                 Map.of(
@@ -68,12 +69,15 @@ class RedisPortIT {
     @ParameterizedTest
     @ValueSource(strings = {"agrees_with_redis", "everyday_use", "keeps_order_across_keys", "orders_by_key_when_asked"})
     void redisPy(String check) throws Exception {
+        Tools.require("redis-server", "--version");
+        Tools.require(PYTHON, "-c", "import redis");
         assertThat(Manual.run(PYTHON, "src/test/python/redis_checks.py", check, port))
                 .isEmpty();
     }
 
     @Test
     void redisBenchmarkCountsExactly() throws Exception {
+        Tools.require("redis-benchmark", "--version");
         String report = Manual.run(
                 ("redis-benchmark -q -n 3200 -c 10 -P 16 -t ping,set,get,incr,hset -p " + port).split(" ", -1));
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
+import io.muster.cli.local.SparePorts;
 import io.muster.client.net.Tls;
 import io.muster.placement.Member;
 import io.muster.server.net.Address;
@@ -39,7 +40,7 @@ class SecurityIT {
     static void startSecuredCluster() throws Exception {
         Path folder = scratch.resolve("cluster");
         new Shell(scratch)
-                .run("local start --secure --port " + LocalCluster.freePorts() + " --dir", folder)
+                .run("local start --secure --port " + SparePorts.reserve() + " --dir", folder)
                 .succeeds();
         cluster = LocalCluster.open(folder);
         credentials = cluster.credentials();
@@ -50,7 +51,7 @@ class SecurityIT {
 
     @AfterAll
     static void stop() throws IOException {
-        cluster.delete();
+        Leftovers.clear(scratch);
     }
 
     @Test
@@ -89,7 +90,7 @@ class SecurityIT {
 
     @Test
     void aNodeJoinsAtAnyAddressAndOnlyAnOperatorDrainsIt() throws Exception {
-        String address = "127.0.0.2:" + LocalCluster.freePorts();
+        String address = "127.0.0.2:" + SparePorts.reserve();
         String join = "node --listen " + address + " --join " + cluster.node(0).address() + " --data";
         stranger.run(join, scratch.resolve("plain")).fails(1, "needs TLS");
         try (Shell.Started node =

@@ -14,6 +14,9 @@ import java.util.Map;
 
 /** Runs the built jar as a user would. */
 record Shell(Path scratch, Map<String, String> environment) {
+    static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
     Shell(Path scratch) {
         this(scratch, Map.of());
     }
@@ -63,7 +66,7 @@ record Shell(Path scratch, Map<String, String> environment) {
 
     Started start(String line, Object... words) {
         List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JAVA,
                 "-XX:TieredStopAtLevel=1",
                 "-jar",
                 Path.of("target/muster.jar").toAbsolutePath().toString()));

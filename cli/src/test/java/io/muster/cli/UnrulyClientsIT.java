@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -48,7 +49,7 @@ class UnrulyClientsIT {
         Path folder = scratch.resolve("cluster");
         new Shell(scratch)
                 .with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx512m")
-                .run("local start --nodes 1 --port", LocalCluster.freePorts(), "--dir", folder)
+                .run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", folder)
                 .succeeds();
         cluster = LocalCluster.open(folder);
         bystander = cluster.client().deadline(Duration.ofMinutes(2)).connect();

@@ -20,7 +20,6 @@ final class FullSize {
 
     private FullSize() {}
 
-    /** F1. */
     static void hotCounter(Trial trial) throws IOException, InterruptedException {
         underHotLoad(trial);
         long began = trial.recorder.now();
@@ -35,7 +34,7 @@ final class FullSize {
         trial.figure("worst wait in ms through silence", Report.worstWaitMillis(trial.exchangesSince(began)));
     }
 
-    /** F2. With {@code sharedHome}, every party is connected to the node that dies. */
+    /** With {@code sharedHome}, every party is connected to the node that dies. */
     static void primaryDiesUnderWaiters(Trial trial, boolean sharedHome) throws IOException, InterruptedException {
         for (int i = 0; i < trial.size.repeats(); i++) {
             String gate = "crowd-" + i;
@@ -62,7 +61,7 @@ final class FullSize {
         }
     }
 
-    /** F2. The kill comes at moments from before the last arrival commits until some parties have been released. */
+    /** The kill comes at moments from before the last arrival commits until some parties have been released. */
     static void primaryDiesAtLastArrival(Trial trial) throws IOException, InterruptedException {
         Crowd crowd = new Crowd("crowd", connectWorkers(trial));
         for (int i = 0; i < 2 * trial.size.repeats(); i++) {

@@ -78,7 +78,7 @@ final class NetworkFaults {
         }
     }
 
-    /** F3. Each caller has a tally of its own, so the right result of every increment is known. */
+    /** Each caller has a tally of its own, so the right result of every increment is known. */
     static void lostReplies(Trial trial) throws IOException, InterruptedException {
         trial.underMixedLoad();
         Machine home = trial.hotPrimary();

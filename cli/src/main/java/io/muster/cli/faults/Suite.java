@@ -1,7 +1,7 @@
 package io.muster.cli.faults;
 
 import io.muster.cli.Json;
-import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
 import io.muster.faults.check.Finding;
 import io.muster.simulation.kernel.Dice;
 import java.io.IOException;
@@ -140,7 +140,7 @@ final class Suite {
     /** A block that no running scenario has, though it may not have opened all its ports yet. */
     private int takePorts() {
         IntStream candidates = firstPort == null
-                ? IntStream.generate(LocalCluster::freePorts)
+                ? IntStream.generate(SparePorts::reserve)
                 : IntStream.iterate(firstPort, port -> port + Rig.PORTS);
         int port = candidates
                 .filter(first -> portBlocksInUse.stream().allMatch(used -> Math.abs(used - first) >= Rig.PORTS))

@@ -40,10 +40,6 @@ public final class LocalCluster implements AutoCloseable {
     /** The node flag that makes a cluster with credentials. Nodes run in their own folders. */
     public static final String SECURE = "--node-credentials=../credentials/node";
 
-    /** Below the ports that the kernel gives to outgoing connections. */
-    private static final int FIRST_SPARE_PORT = 20_000;
-
-    private static final int LAST_SPARE_PORT = 30_000;
     private static final Duration SERVING_LIMIT = Duration.ofMinutes(3);
     private static final Duration POLL = Duration.ofMillis(100);
 
@@ -61,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Creates and starts a cluster on ports that are free, and returns once it serves. */
     public static LocalCluster create(Path directory, int nodes) throws IOException {
-        return create(directory, nodes, freePorts(), List.of(), List.of());
+        return create(directory, nodes, SparePorts.reserve(), List.of(), List.of());
     }
 
     /**
@@ -93,15 +89,6 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster open(Path directory) throws IOException {
         Layout layout = Layout.readFrom(directory);
         return new LocalCluster(directory.toRealPath(), layout);
-    }
-
-    /** The first of {@link #MAX_NODES} consecutive ports that are free just now. */
-    public static int freePorts() {
-        return ThreadLocalRandom.current()
-                .ints(100, FIRST_SPARE_PORT, LAST_SPARE_PORT)
-                .filter(first -> IntStream.range(first, first + MAX_NODES).allMatch(LocalCluster::isFreeWithSidePorts))
-                .findFirst()
-                .orElseThrow(() -> CommandFailure.refused("found no free ports"));
     }
 
     public String clusterId() {
@@ -300,19 +287,5 @@ public final class LocalCluster implements AutoCloseable {
         FileChannel file = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
         file.lock();
         return file;
-    }
-
-    private static boolean isFreeWithSidePorts(int port) {
-        Whereabouts node = Whereabouts.of(new Address("127.0.0.1", port), null);
-        return isFree(port) && isFree(node.respPort()) && isFree(node.httpPort());
-    }
-
-    private static boolean isFree(int port) {
-        try {
-            new Address("127.0.0.1", port).checkFree();
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

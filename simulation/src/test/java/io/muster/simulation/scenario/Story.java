@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 
 /**
- * The stage for HAZARDS' stories: A, B and C hold one group, and A leads. Every story ends with the history and the
+ * The stage for scripted faults: A, B and C hold one group, and A leads. Every story ends with the history and the
  * replicas checked. Run one with -Dtrace to see what happens.
  */
 abstract class Story {

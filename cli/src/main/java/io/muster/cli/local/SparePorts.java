@@ -1,0 +1,72 @@
+package io.muster.cli.local;
+
+import io.muster.cli.CommandFailure;
+import io.muster.server.Whereabouts;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.nio.channels.ServerSocketChannel;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Finds room for a cluster among the ports below those that the kernel gives to outgoing connections. Ports are handed
+ * out in blocks, and a process holds a block by listening on its last port. So no other process takes the ports of
+ * nodes that have yet to start, or that are down for a moment.
+ */
+public final class SparePorts {
+    private static final int FIRST = 20_000;
+    private static final int END = 32_000;
+    private static final int BLOCK = LocalCluster.MAX_NODES + 1;
+
+    /** Main ports, Redis ports and HTTP ports lie in three bands of this width, one after the other. */
+    private static final int BAND = 1000;
+
+    private SparePorts() {}
+
+    /** The first of {@link LocalCluster#MAX_NODES} free ports in a row, which are this process's until it exits. */
+    public static int reserve() {
+        List<Integer> blocks = new ArrayList<>();
+        for (int band = FIRST; band < END; band += 3 * BAND) {
+            for (int first = band; first + BLOCK <= band + BAND; first += BLOCK) {
+                blocks.add(first);
+            }
+        }
+        Collections.shuffle(blocks);
+        // Held first, as even a probe of a port can keep its owner from listening there.
+        return blocks.stream()
+                .filter(first -> hold(first + LocalCluster.MAX_NODES) && isUnused(first))
+                .findFirst()
+                .orElseThrow(() -> CommandFailure.refused("found no free ports from " + FIRST + " to " + END));
+    }
+
+    private static boolean isUnused(int first) {
+        return IntStream.range(first, first + LocalCluster.MAX_NODES)
+                .mapToObj(port -> Whereabouts.of(loopback(port), null))
+                .allMatch(node -> isFree(node.address().port()) && isFree(node.respPort()) && isFree(node.httpPort()));
+    }
+
+    private static boolean hold(int port) {
+        try {
+            // Left open on purpose: the kernel closes it when the process ends, however it ends.
+            ServerSocketChannel.open().bind(loopback(port).resolve());
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try {
+            loopback(port).checkFree();
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static Address loopback(int port) {
+        return new Address("127.0.0.1", port);
+    }
+}
