@@ -48,6 +48,9 @@ public final class Node {
     /** Time for a stopping node's last clients to move, and then again for its last replies to get out. */
     private static final long LINGER_MILLIS = 200;
 
+    /** Applying less than this takes less time than the extra packets that would go out before it. */
+    private static final long WORTH_SENDING_FIRST_BYTES = 8 << 10;
+
     private static final long HOUSEKEEPING_MILLIS = 40;
 
     private final int id;
@@ -158,11 +161,17 @@ public final class Node {
         if (clock.now() >= nextTickAt) {
             tick(clock.now());
         }
-        boolean more = groups.step();
+        // In order of who is waiting: disks and peers for entries, then callers for results. Nobody waits for backups.
+        long unappliedBytes = groups.replicate();
         outside.store().flush();
+        if (unappliedBytes >= WORTH_SENDING_FIRST_BYTES) {
+            peers.flush();
+        }
+        groups.serve();
         systemCalls.turn();
         postbox.flush();
         peers.flush();
+        boolean more = groups.applyAsBackup();
         more |= groups.stepBackground(!hadInput && !more);
         hadInput = false;
         outside.store().flush();

@@ -85,8 +85,8 @@ final class Call {
         stamp = clusterTime;
     }
 
-    byte[] frame(ByteWriter scratch, long namespace, ProgramOrder program, long now) {
-        scratch.clear();
+    byte[] frame(long namespace, ProgramOrder program, long now) {
+        ByteWriter scratch = new ByteWriter(); // A new one is in the cache, and one kept for each client is not.
         Frames.begin(scratch, Frames.CALL);
         writeHeader(scratch.varint(requestId), system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
         byte[] frame = Arrays.copyOf(scratch.array(), scratch.size() + operation.length);

@@ -7,7 +7,6 @@ import static io.muster.client.engine.Time.SECONDS;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Namespace;
 import io.muster.client.engine.Request.Kind;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import java.util.List;
@@ -34,7 +33,6 @@ public final class Engine {
     private final Calls calls = new Calls();
     private final Ledger ledger;
     private final Home home;
-    private final ByteWriter scratch = new ByteWriter();
 
     private long namespace;
     private @Nullable Call namespaceLookup;
@@ -255,6 +253,6 @@ public final class Engine {
             }
         }
         calls.sent();
-        channel.send(call.frame(scratch, namespace, ledger.program, now), calls.size() == 1);
+        channel.send(call.frame(namespace, ledger.program, now), calls.size() == 1);
     }
 }

@@ -20,14 +20,14 @@ final class Commands {
 
     private Commands() {}
 
-    static byte[] calls(long elapsedMillis, long clusterTime, boolean full, ByteWriter envelopes) {
+    static byte[] calls(long elapsedMillis, long clusterTime, boolean full, byte[] envelopes, int from, int to) {
         ByteWriter header = new ByteWriter(32)
                 .u8(CALLS)
                 .varint(elapsedMillis)
                 .varint(clusterTime)
                 .bool(full);
-        byte[] command = Arrays.copyOf(header.array(), header.size() + envelopes.size());
-        System.arraycopy(envelopes.array(), 0, command, header.size(), envelopes.size());
+        byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
+        System.arraycopy(envelopes, from, command, header.size(), to - from);
         return command;
     }
 

@@ -176,19 +176,32 @@ public final class Group {
         }
     }
 
-    /** Does what this turn's input allows. Returns whether committed entries are left to apply. */
-    boolean step() {
+    boolean isPrimary() {
+        return primary != null;
+    }
+
+    long unappliedBytes() {
+        return replica.log().bytesAfter(appliedIndex) - replica.log().bytesAfter(replica.commit());
+    }
+
+    void replicate() {
         replica.advance();
         noticeLeadership();
-        applyCommitted(APPLIED_BYTES_PER_TURN);
+        if (primary != null) {
+            primary.propose();
+        }
+        replica.flush();
+    }
+
+    /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
+    void apply() {
+        applyCommitted(Math.clamp(unappliedBytes() / 8, Primary.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
         if (primary != null) {
             callsServed += primary.serveReads(state(), groups.runs);
-            primary.propose();
         }
         proposeRounds();
         replica.flush();
         replica.log().trimThrough(Math.min(appliedIndex, replica.trimIndex()));
-        return appliedIndex < replica.commit();
     }
 
     /** Whether the next turn may find something to do even if no message comes. */

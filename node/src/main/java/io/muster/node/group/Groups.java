@@ -161,13 +161,38 @@ public final class Groups {
         snapshots.tick();
     }
 
-    /** Steps the groups that have work, and returns whether some is left. */
-    public boolean step() {
-        boolean more = false;
-        int kept = 0;
+    /** A turn's first step: commits, proposes and sends. Returns the bytes that primaries now have to apply. */
+    public long replicate() {
+        long unapplied = 0;
+        for (Group group : active) {
+            if (!group.retired) {
+                group.replicate();
+                unapplied += group.isPrimary() ? group.unappliedBytes() : 0;
+            }
+        }
+        return unapplied;
+    }
+
+    /** Its second: primaries apply calls and answer them. */
+    public void serve() {
         for (int i = 0; i < active.size(); i++) { // A split adds to the list.
             Group group = active.get(i);
-            boolean behind = !group.retired && group.step();
+            if (!group.retired && group.isPrimary()) {
+                group.apply();
+            }
+        }
+    }
+
+    /** Its last. Returns whether any group has more to apply. */
+    public boolean applyAsBackup() {
+        boolean more = false;
+        int kept = 0;
+        for (int i = 0; i < active.size(); i++) {
+            Group group = active.get(i);
+            if (!group.retired && !group.isPrimary()) {
+                group.apply();
+            }
+            boolean behind = !group.retired && group.unappliedBytes() > 0;
             more |= behind;
             group.active = behind || (!group.retired && group.isWaiting());
             if (group.active) {

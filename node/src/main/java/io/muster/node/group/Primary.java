@@ -5,19 +5,24 @@ import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
-import io.muster.replication.Replica;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A group's front door for one term: gathers calls into log entries, and holds reads until they are confirmed. */
 final class Primary {
     private static final byte[] BUSY = Status.LATER.result("the group has too many calls under way");
-    private static final int ENTRY_BYTES = 256 << 10;
+    /** An entry is applied in one go, so a batch is cut into entries that take a fraction of a millisecond each. */
+    static final int ENTRY_BYTES = 16 << 10;
 
-    /** While this many entries await their commit, calls gather: so batches grow with load, without a timer. */
-    private static final int ENTRIES_IN_FLIGHT = 2;
+    /** A batch this large has nothing to gain by waiting. */
+    private static final int BATCH_BYTES = 256 << 10;
+
+    /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
+    private static final int BATCHES_IN_FLIGHT = 2;
 
     /** Audits read the whole state, so they come more rarely on a node that holds much. */
     private static final long AUDITED_BYTES_PER_MILLI = 5_000;
@@ -28,6 +33,11 @@ final class Primary {
     private final Group group;
     private final Envelopes envelopes = new Envelopes();
     private final ByteWriter gathered = new ByteWriter();
+    /** Where in the gathered calls each full entry ends. */
+    private final IntArrayList cuts = new IntArrayList();
+    /** The last index of each batch that is not known to be committed. */
+    private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
+
     private final Deque<Reads> reads = new ArrayDeque<>();
     private long readBytes;
     private long lastProposalAt;
@@ -61,16 +71,19 @@ final class Primary {
         } else {
             sift(kind, busy, envelopes.wrap(bytes, offset, length));
         }
-        if (gathered.size() >= ENTRY_BYTES && leader.acceptsProposals()) {
+        if (gathered.size() - (cuts.isEmpty() ? 0 : cuts.topInt()) >= ENTRY_BYTES) {
+            cuts.add(gathered.size());
+        }
+        if (gathered.size() >= BATCH_BYTES && leader.acceptsProposals()) {
             proposeGathered();
         }
     }
 
     void propose() {
-        Replica replica = group.replica;
-        if (!gathered.isEmpty()
-                && leader.acceptsProposals()
-                && replica.log().lastIndex() - replica.commit() < ENTRIES_IN_FLIGHT) {
+        while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
+            batchEnds.dequeueLong();
+        }
+        if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
             proposeGathered();
         }
     }
@@ -138,8 +151,16 @@ final class Primary {
     private void proposeGathered() {
         NodeClock clock = services.clock();
         boolean full = services.condition().isFull() || leader.isAnyBackupFull();
-        leader.propose(Commands.calls(clock.now() - lastProposalAt, clock.clusterTime(), full, gathered));
-        lastProposalAt = clock.now();
+        if (cuts.isEmpty() || cuts.topInt() < gathered.size()) {
+            cuts.add(gathered.size());
+        }
+        for (int i = 0, from = 0; i < cuts.size(); from = cuts.getInt(i++)) {
+            leader.propose(Commands.calls(
+                    clock.now() - lastProposalAt, clock.clusterTime(), full, gathered.array(), from, cuts.getInt(i)));
+            lastProposalAt = clock.now();
+        }
+        batchEnds.enqueue(group.replica.log().lastIndex());
+        cuts.clear();
         gathered.clear();
     }
 }
