@@ -55,3 +55,18 @@ then applies for callers, and applies as a backup last, in entries of 16 KiB.
 
 The load process moved from G1 to the parallel collector in the same step, so the gain is that of both.
 
+## What is left
+
+On `hot` the three relays are 85% busy, and about two thirds of that is the kernel's send. On `round` nothing is
+saturated: the relays are 60% busy, the node thread 65% and the load 47%, because every round ends with a drain and
+starts from idle. The node thread's profile is flat: a quarter is its links, a fifth prefetching, and a tenth merging.
+On 16 connections the node thread is the limit, at 80-90%.
+
+Next ideas, most promising first:
+
+- Fewer packets for each round. A call that merges, waits and returns the total would take a round from five round
+  trips to three.
+- Records in one array for each group, in order of arrival, with a small index. A call would then touch one cold line
+  where it touches five, on all three replicas.
+- A client whose state for one connection is a few objects. It is about 25, each cold when 6,000 take turns.
+- For one caller, nine threads are woken in a row. Hosting a quiet node's clients on the node thread would save two.
