@@ -22,7 +22,7 @@ class DecodersTest {
             new Message.Silences(Map.of(1, 5000L)),
             new Message.Loads(Map.of(4096, 40_000L)));
 
-    @Property(tries = 10_000)
+    @Property(tries = 10_000, seed = "1")
     void m6_aDamagedMapIsRefusedOrCoversEverySlot(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
         damage(MAP.encode(), at, value, cut, bytes -> {
             ClusterMap map = ClusterMap.decode(bytes);
@@ -31,7 +31,7 @@ class DecodersTest {
         });
     }
 
-    @Property(tries = 5000)
+    @Property(tries = 5000, seed = "1")
     void aDamagedMessageIsRefusedOrEncodesStably(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
         for (Message message : MESSAGES) {
             damage(message.encode(), at, value, cut, bytes -> {

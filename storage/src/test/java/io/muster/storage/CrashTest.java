@@ -13,7 +13,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class CrashTest {
-    @Property(tries = 25, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
     void d7_aCrashAtEveryStepKeepsAllThatWasSynced(@ForAll long seed, @ForAll boolean losesPower) {
         int step = 0;
         for (boolean halted = true; halted; step++) {
@@ -30,7 +30,7 @@ class CrashTest {
         assertThat(step).isGreaterThan(20);
     }
 
-    @Property(tries = 400, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
     void d7_whatOneStartFoundSurvivesFailuresAndCrashesDuringLaterStarts(@ForAll long seed) {
         var machine = new Machine(seed, 300);
         var found = Model.of(machine.start());

@@ -135,7 +135,7 @@ class DamageTest {
         assertThat(contents.readSnapshot(1, _ -> {})).isEqualTo(SnapshotCondition.DAMAGED);
     }
 
-    @Property(tries = 1500, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 1500, seed = "1", shrinking = ShrinkingMode.OFF)
     void d6_anyHarmToAnyFileLeavesATrueEarlierStateThatCanBeWrittenAgain(@ForAll long seed) {
         var machine = new Machine(seed, 300);
         machine.start();

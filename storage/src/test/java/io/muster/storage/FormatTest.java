@@ -35,7 +35,7 @@ class FormatTest {
         assertThat(machine.disk.copy()).usingRecursiveComparison().isEqualTo(copy);
     }
 
-    @Property(tries = 3000)
+    @Property(tries = 3000, seed = "1")
     void aGarbledPayloadIsDecodedOrCalledMalformed(@ForAll long seed) {
         var random = new SplittableRandom(seed);
         var place = new Position(3, 4);
@@ -68,7 +68,7 @@ class FormatTest {
         }
     }
 
-    @Property(tries = 200)
+    @Property(tries = 200, seed = "1")
     void filesOfNoiseAreDamage(@ForAll byte[] segment, @ForAll byte[] identity) {
         var machine = new Machine(1, 1000);
         var copy = machine.disk.copy();

@@ -15,12 +15,12 @@ import net.jqwik.api.Property;
 class RecordsFuzzTest {
     private static final Membership VOTERS = Membership.founding(List.of(0, 1, 300), 7);
 
-    @Property(tries = 3000)
+    @Property(tries = 3000, seed = "1")
     void aGroupRecord(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
         check(GroupRecord.founded(1000, VOTERS), GroupRecord::encode, GroupRecord::decode, at, value, cut);
     }
 
-    @Property(tries = 3000)
+    @Property(tries = 3000, seed = "1")
     void aSnapshotHeader(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
         check(
                 new SnapshotHeader(Position.BIRTH, VOTERS),

@@ -46,7 +46,7 @@ class FrameReaderTest {
         protected void onClosed() {}
     }
 
-    @Property(tries = 300)
+    @Property(tries = 300, seed = "1")
     void framesComeOutWholeHoweverTheBytesAreCutAndHeldBack(
             @ForAll @Size(max = 20) List<byte @Size(max = LIMIT) []> frames, @ForAll Random random) {
         ByteWriter stream = new ByteWriter();

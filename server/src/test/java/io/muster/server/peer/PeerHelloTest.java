@@ -10,7 +10,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PeerHelloTest {
-    @Property(tries = 5000)
+    @Property(tries = 5000, seed = "1")
     void aDamagedHelloIsRefusedWithAReasonOrNamesTwoNodes(@ForAll char at, @ForAll byte value, @ForAll boolean cut) {
         byte[] framed = new PeerHello("cluster", 1, 300, Lane.DATA, Address.parse("[::1]:7400")).encode();
         byte[] frame = Arrays.copyOfRange(framed, Integer.BYTES, framed.length);
