@@ -107,7 +107,11 @@
             <!-- A test class and its cluster keep about four cores busy. -->
             <forkCount>0.25C</forkCount>
             <reuseForks>false</reuseForks>
+            <!-- Nothing here lives long enough to repay the optimizing compiler. -->
             <argLine>-XX:TieredStopAtLevel=1</argLine>
+            <environmentVariables>
+              <MUSTER_JAVA_OPTS>-XX:TieredStopAtLevel=1 -Xms64m -Xmx2g</MUSTER_JAVA_OPTS>
+            </environmentVariables>
           </configuration>
         </plugin>
         <plugin>

@@ -68,6 +68,8 @@ record Shell(Path scratch, Map<String, String> environment) {
         List<String> command = new ArrayList<>(List.of(
                 JAVA,
                 "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
                 "-jar",
                 Path.of("target/muster.jar").toAbsolutePath().toString()));
         command.addAll(List.of(line.split(" ")));
@@ -77,7 +79,9 @@ record Shell(Path scratch, Map<String, String> environment) {
             Path err = Files.createTempFile(scratch, "err", "");
             ProcessBuilder builder =
                     new ProcessBuilder(command).redirectOutput(out.toFile()).redirectError(err.toFile());
-            builder.environment().keySet().removeIf(name -> name.startsWith("MUSTER_"));
+            builder.environment()
+                    .keySet()
+                    .removeIf(name -> name.startsWith("MUSTER_") && !name.equals("MUSTER_JAVA_OPTS"));
             builder.environment().putAll(environment);
             return new Started(builder.start(), out, err);
         } catch (IOException e) {
