@@ -18,6 +18,11 @@ public interface Network {
         return 0;
     }
 
+    /** Like {@link #send}, but the packet may wait a few milliseconds for others to travel with. Order is kept. */
+    default void sendSoon(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
+        send(peer, address, lane, packet, length);
+    }
+
     /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
     void reset(int peer);
 }

@@ -76,6 +76,10 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
                 () -> network.send(peer, mapped == null ? null : mapped.toString(), Lane.DATA, packet, packet.length));
     }
 
+    void sendSoon(Endpoint to, byte... packet) {
+        nodeThread.execute(() -> network.sendSoon(to.id, to.address.toString(), Lane.DATA, packet, packet.length));
+    }
+
     byte[] nextPacket() throws InterruptedException {
         byte[] packet = packets.poll(20, SECONDS);
         assertThat(packet).as("the next packet at node %d", id).isNotNull();

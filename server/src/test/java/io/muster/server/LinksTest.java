@@ -74,6 +74,28 @@ class LinksTest {
     }
 
     @Test
+    void pacedPacketsArriveInOrderWithoutALaterOneToPushThem() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        List<Endpoint> others = new ArrayList<>();
+        for (int id = 1; id <= 6; id++) {
+            others.add(node(id, ROOMY));
+        }
+        for (long end = System.nanoTime() + SECONDS.toNanos(1) / 2; System.nanoTime() < end; ) {
+            for (Endpoint other : others) {
+                ada.sendSoon(other, (byte) 1);
+                ada.sendSoon(other, (byte) 2);
+                ada.send(other, (byte) 3);
+                ada.sendSoon(other, (byte) 4);
+            }
+            for (Endpoint other : others) {
+                for (byte i = 1; i <= 4; i++) {
+                    assertThat(other.nextPacket()).containsExactly(i);
+                }
+            }
+        }
+    }
+
+    @Test
     void o2_theLargestPacketArrivesWhole() throws Exception {
         Endpoint ada = node(0, ROOMY);
         Endpoint bob = node(1, ROOMY);

@@ -37,7 +37,17 @@ public final class Peers {
         long unansweredSince;
     }
 
-    private record Outbox(int node, Peer peer, Lane lane, ByteWriter packet) {}
+    private static final class Outbox {
+        final int node;
+        final Lane lane;
+        final ByteWriter packet = new ByteWriter();
+        boolean mayWait;
+
+        Outbox(int node, Lane lane) {
+            this.node = node;
+            this.lane = lane;
+        }
+    }
 
     public Peers(
             int self,
@@ -61,17 +71,19 @@ public final class Peers {
         Peer peer = peer(node);
         Outbox outbox = peer.outboxes.get(lane);
         if (outbox == null) {
-            outbox = new Outbox(node, peer, lane, new ByteWriter());
+            outbox = new Outbox(node, lane);
             peer.outboxes.put(lane, outbox);
         }
-        ByteWriter packet = outbox.packet();
+        ByteWriter packet = outbox.packet;
         if (packet.size() >= PACKET_BYTES) {
             send(outbox);
         }
         if (packet.isEmpty()) {
             unsent.add(outbox);
             packet.varint(clock.clusterTime());
+            outbox.mayWait = true;
         }
+        outbox.mayWait &= topic.mayWait();
         return packet.u8(topic.code());
     }
 
@@ -111,14 +123,16 @@ public final class Peers {
     }
 
     private void send(Outbox outbox) {
-        ByteWriter packet = outbox.packet();
+        ByteWriter packet = outbox.packet;
         if (packet.isEmpty()) {
             return;
         }
-        if (outbox.node() == self) {
+        if (outbox.node == self) {
             toSelf.accept(packet.toArray());
+        } else if (outbox.mayWait) {
+            network.sendSoon(outbox.node, addresses.apply(outbox.node), outbox.lane, packet.array(), packet.size());
         } else {
-            network.send(outbox.node(), addresses.apply(outbox.node()), outbox.lane(), packet.array(), packet.size());
+            network.send(outbox.node, addresses.apply(outbox.node), outbox.lane, packet.array(), packet.size());
         }
         packet.clear();
     }

@@ -30,6 +30,11 @@ public enum Topic {
         return ALL.get(in.upTo(ALL.size() - 1));
     }
 
+    /** Replication batches by itself and has few peers. Calls and replies go everywhere, a few at a time. */
+    boolean mayWait() {
+        return this == CALLS || this == REPLIES;
+    }
+
     @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
     int code() {
         return ordinal();

@@ -1,6 +1,7 @@
 package io.muster.server.net;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.muster.client.net.Pacer;
 import io.netty.channel.EventLoop;
@@ -61,7 +62,11 @@ public final class EventThread implements Executor {
     }
 
     public Future<?> after(long delayMillis, Runnable task) {
-        return loop.schedule(Fatal.guard(task), delayMillis, MILLISECONDS);
+        return afterNanos(MILLISECONDS.toNanos(delayMillis), task);
+    }
+
+    public Future<?> afterNanos(long delayNanos, Runnable task) {
+        return loop.schedule(Fatal.guard(task), delayNanos, NANOSECONDS);
     }
 
     public void every(long periodMillis, Runnable task) {

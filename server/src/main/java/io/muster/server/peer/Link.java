@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
     private static final long REDIAL_NANOS = MILLISECONDS.toNanos(50);
+    /** This much is worth a packet of its own. */
+    private static final int HELD_BYTES = 32 << 10;
 
     private final PeerNetwork network;
     private final Peer peer;
@@ -31,6 +33,8 @@ final class Link {
     private @Nullable LinkSocket rival;
     private long nextDialNanos = System.nanoTime();
     private boolean used;
+    private long writtenAt = nextDialNanos;
+    private boolean held;
 
     Link(PeerNetwork network, Peer peer, Lane lane) {
         this.network = network;
@@ -38,8 +42,8 @@ final class Link {
         this.lane = lane;
     }
 
-    /** Writes at once, since the node has already gathered a turn's messages into one packet. */
-    void send(byte[] packet, int length) {
+    /** The node has already gathered a turn's messages into one packet, so only the pacer may delay it. */
+    void send(byte[] packet, int length, boolean mayWait) {
         long queued = queuedBytes();
         if (queued + length > network.bounds().queuedBytes()) {
             fail("it does not keep up: " + (queued >> 20) + " MiB were queued");
@@ -49,10 +53,15 @@ final class Link {
         outbox.add(lengthPrefix, lengthPrefix.length);
         outbox.add(packet, length);
         used = true;
+        long now = System.nanoTime();
         if (open != null) {
-            outbox.flushTo(open.channel());
+            boolean waits = mayWait && outbox.bytes() < HELD_BYTES;
+            if (waits && (held || network.pacer().holds(this, writtenAt, now))) {
+                held = true;
+            } else {
+                write(open, now);
+            }
         } else if (dial == null) {
-            long now = System.nanoTime();
             long delayNanos = Math.max(0, nextDialNanos - now);
             nextDialNanos = now + delayNanos + REDIAL_NANOS;
             dial = new Dial(network, peer, this, hello(), NANOSECONDS.toMillis(delayNanos));
@@ -61,6 +70,14 @@ final class Link {
 
     long queuedBytes() {
         return outbox.bytes() + (open == null ? 0 : open.channel().bytesBeforeWritable());
+    }
+
+    /** The pacer's gap has passed. */
+    void release() {
+        held = false;
+        if (open != null && outbox.bytes() > 0) {
+            write(open, System.nanoTime());
+        }
     }
 
     /** The peer has dialed us. */
@@ -123,6 +140,7 @@ final class Link {
     /** The peer found the link idle. It reads on until we close. */
     void retired(LinkSocket socket) {
         if (socket == open) {
+            release();
             open = null;
             if (rival != null) {
                 use(rival);
@@ -132,7 +150,7 @@ final class Link {
     }
 
     void retireIfIdle() {
-        if (!used && open != null && rival == null && open.channel().isWritable()) {
+        if (!used && !held && open != null && rival == null && open.channel().isWritable()) {
             Channel idle = open.channel();
             open = null;
             idle.writeAndFlush(Unpooled.wrappedBuffer(new byte[Integer.BYTES]));
@@ -146,6 +164,11 @@ final class Link {
         if (open != null) {
             broke("it was silent");
         }
+    }
+
+    private void write(LinkSocket socket, long now) {
+        writtenAt = now;
+        outbox.flushTo(socket.channel());
     }
 
     private void broke(String cause) {

@@ -43,6 +43,7 @@ public final class PeerNetwork implements Network {
     private final Bounds bounds;
     private final EventThread thread;
     private final Bootstrap dialer;
+    private final LinkPacer pacer;
     private final Map<Integer, Peer> peers = new HashMap<>();
     private @Nullable Receiver receiver;
 
@@ -50,6 +51,7 @@ public final class PeerNetwork implements Network {
         this.self = self;
         this.bounds = bounds;
         thread = nodeThread;
+        pacer = new LinkPacer(nodeThread);
         dialer = new Bootstrap()
                 .group(nodeThread.loop())
                 .channelFactory(transport.sockets())
@@ -70,9 +72,12 @@ public final class PeerNetwork implements Network {
 
     @Override
     public void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
-        Peer known = peer(peer);
-        known.mapSays(address);
-        known.link(lane).send(packet, length);
+        link(peer, address, lane).send(packet, length, false);
+    }
+
+    @Override
+    public void sendSoon(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
+        link(peer, address, lane).send(packet, length, true);
     }
 
     @Override
@@ -117,6 +122,12 @@ public final class PeerNetwork implements Network {
                         })));
     }
 
+    private Link link(int id, @Nullable String address, Lane lane) {
+        Peer peer = peer(id);
+        peer.mapSays(address);
+        return peer.link(lane);
+    }
+
     private Peer peer(int id) {
         Peer peer = peers.get(id);
         if (peer == null) {
@@ -140,6 +151,10 @@ public final class PeerNetwork implements Network {
 
     Bootstrap dialer() {
         return dialer;
+    }
+
+    LinkPacer pacer() {
+        return pacer;
     }
 
     Receiver receiver() {
