@@ -4,6 +4,7 @@ import io.muster.node.group.Condition;
 import io.muster.node.group.Group;
 import io.muster.node.group.Groups;
 import io.muster.node.group.Services;
+import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
@@ -58,6 +59,7 @@ public final class Node {
     private final Surroundings outside;
     private final NodeClock clock;
     private final Peers peers;
+    private final Junctions junctions;
     private final Relays relays;
     private final Postbox postbox;
     private final Condition condition;
@@ -90,8 +92,9 @@ public final class Node {
                 clock,
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
+        junctions = new Junctions(id, peers, clock);
         relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
-        postbox = new Postbox(id, peers, relays, settings.queuedBytes());
+        postbox = new Postbox(id, junctions, relays, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);
         groups = new Groups(new Services(
                 id,
@@ -104,7 +107,7 @@ public final class Node {
                 postbox,
                 condition,
                 group -> map().nodesOf(group)));
-        router = new Router(id, map, clock, peers, relays, groups::onCalls, settings.timing());
+        router = new Router(id, map, clock, peers, junctions, relays, groups::onCalls, settings.timing());
         systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
         fencing = new Fencing(outside.states(), systemCalls);
         groups.load(contents);
@@ -141,7 +144,7 @@ public final class Node {
                 serving = true;
             }
             while (in.hasMore()) {
-                dispatch(peer, in);
+                dispatch(peer, peer, in);
             }
         } catch (MalformedException e) {
             LOG.error("Node {} sent a malformed packet: {}", peer, e.getMessage());
@@ -235,7 +238,8 @@ public final class Node {
         return groups.all().stream().map(Group::report).toList();
     }
 
-    private void dispatch(int peer, ByteReader in) {
+    /** The peer that brought a message is its sender, or a junction. */
+    private void dispatch(int peer, int broughtBy, ByteReader in) {
         switch (Topic.read(in)) {
             case REPLICATION -> {
                 hadInput = true;
@@ -246,6 +250,7 @@ public final class Node {
                 int group = in.natural();
                 Envelopes.Kind kind = Envelopes.Kind.read(in);
                 int length = in.count();
+                junctions.noteCalls(peer, broughtBy);
                 groups.onCalls(peer, group, kind, in.array(), in.skip(length), length);
             }
             case REPLIES -> {
@@ -259,6 +264,15 @@ public final class Node {
             case SNAPSHOT_ACK -> groups.onSnapshotAck(peer, in);
             case DIGEST -> groups.onDigest(peer, in.natural(), in.varint(), in.i64());
             case HOUSEKEEPING -> housekeeper.receive(peer, in.blob());
+            case VIA -> {
+                int sender = in.natural();
+                int destination = in.natural();
+                if (destination == id) {
+                    dispatch(sender, peer, in);
+                } else {
+                    junctions.passOn(sender, destination, in);
+                }
+            }
         }
     }
 

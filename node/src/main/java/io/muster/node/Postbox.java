@@ -1,7 +1,6 @@
 package io.muster.node;
 
-import io.muster.node.link.Peers;
-import io.muster.node.link.Topic;
+import io.muster.node.link.Junctions;
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.ReplyBatch;
 import io.muster.protocol.ByteWriter;
@@ -23,7 +22,7 @@ final class Postbox implements Replies {
     private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
 
     private final int self;
-    private final Peers peers;
+    private final Junctions junctions;
     private final Relays relays;
     private final long maxBytesUnderWay;
     private final Int2ObjectMap<ReplyBatch> open = new Int2ObjectOpenHashMap<>();
@@ -33,9 +32,9 @@ final class Postbox implements Replies {
     private long refusedThisTurn;
     private byte[] lastRefused = CONGESTED;
 
-    Postbox(int self, Peers peers, Relays relays, long maxBytesUnderWay) {
+    Postbox(int self, Junctions junctions, Relays relays, long maxBytesUnderWay) {
         this.self = self;
-        this.peers = peers;
+        this.junctions = junctions;
         this.relays = relays;
         this.maxBytesUnderWay = maxBytesUnderWay;
     }
@@ -94,7 +93,7 @@ final class Postbox implements Replies {
 
     private long backlogTo(int origin) {
         int node = Envelopes.nodeOf(origin);
-        return node == self ? relays.backlogBytes() : peers.backlogBytes(node);
+        return node == self ? relays.backlogBytes() : junctions.backlogBytes(node);
     }
 
     private ReplyBatch batchFor(int origin) {
@@ -115,7 +114,7 @@ final class Postbox implements Replies {
         if (node == self) {
             relays.deliver(Envelopes.relayOf(origin), bytes.toArray(), 0, bytes.size());
         } else {
-            ByteWriter out = peers.begin(node, Peers.laneFor(bytes.size()), Topic.REPLIES);
+            ByteWriter out = junctions.beginReplies(node, bytes.size());
             out.varint(Envelopes.relayOf(origin)).varint(bytes.size()).raw(bytes.array(), 0, bytes.size());
         }
         batch.clear();

@@ -1,5 +1,6 @@
 package io.muster.node;
 
+import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
@@ -7,6 +8,7 @@ import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.placement.ClusterMap;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.replication.Replica;
 import io.muster.replication.Timing;
 import io.muster.state.Slots;
@@ -31,6 +33,7 @@ final class Router {
     private final int self;
     private final NodeClock clock;
     private final Peers peers;
+    private final Junctions junctions;
     private final Relays relays;
     private final LocalCalls local;
     private final long giveUpMillis;
@@ -62,15 +65,25 @@ final class Router {
         }
     }
 
-    Router(int self, ClusterMap map, NodeClock clock, Peers peers, Relays relays, LocalCalls local, Timing timing) {
+    Router(
+            int self,
+            ClusterMap map,
+            NodeClock clock,
+            Peers peers,
+            Junctions junctions,
+            Relays relays,
+            LocalCalls local,
+            Timing timing) {
         this.self = self;
         this.map = map;
         this.clock = clock;
         this.peers = peers;
+        this.junctions = junctions;
         this.relays = relays;
         this.local = local;
         giveUpMillis = timing.electionMillis();
         groupIds = map.groupIds();
+        junctions.useMap(map);
     }
 
     int[] groupIds() {
@@ -79,6 +92,7 @@ final class Router {
 
     void useMap(ClusterMap newer) {
         map = newer;
+        junctions.useMap(newer);
         learnGroups(newer.groupIds());
     }
 
@@ -95,8 +109,10 @@ final class Router {
             if (route.primary == self) {
                 local.accept(self, route.group, kind, sections, offset, length);
             } else if (route.primary != Replica.NOBODY) {
-                peers.begin(route.primary, Peers.laneFor(length), Topic.CALLS)
-                        .raw(sections, start, in.position() - start);
+                ByteWriter out = kind.isRepeat()
+                        ? peers.begin(route.primary, Peers.laneFor(length), Topic.CALLS)
+                        : junctions.beginCalls(route.primary, length);
+                out.raw(sections, start, in.position() - start);
             } else {
                 check(route);
             }

@@ -63,7 +63,7 @@ final class Primary {
     /** The bytes are kept, and must not change. */
     void accept(Envelopes.Kind kind, byte[] bytes, int offset, int length) {
         boolean busy = isOverloaded();
-        if (kind == Envelopes.Kind.READS && !busy) {
+        if (kind.isRead() && !busy) {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {

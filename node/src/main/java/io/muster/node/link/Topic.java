@@ -22,7 +22,9 @@ public enum Topic {
     /** Group, index, digest. */
     DIGEST,
     /** Bytes for the housekeeper. */
-    HOUSEKEEPING;
+    HOUSEKEEPING,
+    /** Sender, destination, then a message of calls or replies on its way through one of the {@link Junctions}. */
+    VIA;
 
     private static final List<Topic> ALL = List.of(values());
 
@@ -32,7 +34,7 @@ public enum Topic {
 
     /** Replication batches by itself and has few peers. Calls and replies go everywhere, a few at a time. */
     boolean mayWait() {
-        return this == CALLS || this == REPLIES;
+        return this == CALLS || this == REPLIES || this == VIA;
     }
 
     @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.

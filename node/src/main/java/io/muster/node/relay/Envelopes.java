@@ -26,12 +26,26 @@ public final class Envelopes {
         WRITES,
         /** Writes that may have a record already, and then need no new log entry. */
         RETRIES,
-        READS;
+        READS,
+        /** Reads that are being sent again. */
+        REREADS;
 
         private static final List<Kind> ALL = List.of(values());
 
         public static Kind read(ByteReader in) {
             return ALL.get(in.upTo(ALL.size() - 1));
+        }
+
+        static Kind of(boolean read, boolean again) {
+            return read ? (again ? REREADS : READS) : (again ? RETRIES : WRITES);
+        }
+
+        public boolean isRead() {
+            return this == READS || this == REREADS;
+        }
+
+        public boolean isRepeat() {
+            return this == RETRIES || this == REREADS;
         }
 
         @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.

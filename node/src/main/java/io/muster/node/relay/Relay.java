@@ -274,7 +274,7 @@ public final class Relay {
         call.group = groupOf(call.slot);
         call.resendAt = home.nowMillis() + call.resendEveryMillis;
         call.deferred = false;
-        batches.add(call, call.isRead ? Envelopes.Kind.READS : again ? Envelopes.Kind.RETRIES : Envelopes.Kind.WRITES);
+        batches.add(call, Envelopes.Kind.of(call.isRead, again));
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             forwardGathered();
         }

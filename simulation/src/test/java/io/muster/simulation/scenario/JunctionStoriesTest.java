@@ -1,0 +1,66 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The nodes stand in a square of eleven by eleven, with the primary in its first corner. */
+class JunctionStoriesTest extends Story {
+    private static final int WIDTH = 11;
+
+    private final Machine junction = cluster.machineOf(5 * WIDTH);
+    private final SimulatedClient client = clientOnlyOf(cluster.machineOf(5 * WIDTH + 7));
+
+    @Override
+    Setup setup() {
+        return new Setup(WIDTH * WIDTH).groups(1, 3);
+    }
+
+    @Test
+    void f1_aPrimaryHearsEveryNodesCallsOnFewLinks() {
+        Set<Machine> senders = new HashSet<>();
+        network.drop(packet -> {
+            if (packet.to().equals(a) && packet.lane() == Lane.DATA) {
+                senders.add(packet.from());
+            }
+            return false;
+        });
+        cluster.machines().forEach(home -> resultOf(clientOnlyOf(home).call(ADD)));
+
+        assertReturns(send(GET), WIDTH * WIDTH);
+        assertThat(senders).hasSize(2 * (WIDTH - 1));
+    }
+
+    @Test
+    void aDeadJunctionCostsOneResendAndIsThenAvoided() {
+        assertReturns(client.call(ADD), 1);
+        junction.cutPower();
+        for (int count = 2; count <= 4; count++) {
+            within(1200 * MILLISECOND, client.call(ADD)::isGiven);
+        }
+
+        Answer later = client.call(ADD);
+        within(50 * MILLISECOND, later::isGiven);
+        assertReturns(later, 5);
+    }
+
+    @Test
+    void readsAndWritesGetRoundAJunctionThatCannotReachThePrimary() {
+        network.drop(between(junction, a));
+
+        within(2 * SECOND, client.call(ADD)::isGiven);
+        Answer read = client.call(GET);
+        within(2 * SECOND, read::isGiven);
+        assertReturns(read, 1);
+    }
+}
