@@ -36,13 +36,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A whole node, with no sockets, threads or clocks of its own. One thread owns it: that thread hands it packets and
- * runs its tasks, and calls {@link #turn()} after each batch of them and at least every {@link #TICK_MILLIS}.
+ * runs its tasks, and calls {@link #turn()} after each batch of them and at least every {@link #tickMillis()}.
  */
 public final class Node {
-    public static final long TICK_MILLIS = 10;
-
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+    private static final long TICK_MILLIS = 10;
+    private static final long RESTING_TICK_MILLIS = 50;
+    private static final long REST_AFTER_MILLIS = 2000;
     /** A node that hears no peer for this long after its start goes by its own cluster time. */
     private static final long START_ALONE_MILLIS = 1000;
 
@@ -76,6 +77,8 @@ public final class Node {
     private boolean stopping;
     private boolean hadInput;
     private long nextTickAt;
+    private long stirredAt;
+    private long writtenAtLastTick;
     private long nextHousekeepingAt;
     private long lastNeededAt;
 
@@ -111,7 +114,7 @@ public final class Node {
         systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
         fencing = new Fencing(outside.states(), systemCalls);
         groups.load(contents);
-        startedAt = clock.now();
+        startedAt = stirredAt = clock.now();
         serving = map.servingAddresses().size() == 1 && !groups.all().isEmpty();
         housekeeper =
                 new Housekeeper(new Housekeeping(), map, settings.housekeeping(), outside.random(), outside.self());
@@ -154,6 +157,7 @@ public final class Node {
 
     /** A link to the peer broke or could not be opened, so packets may have been lost. */
     public void linkClosed(int peer) {
+        stirredAt = clock.now();
         groups.onLinkClosed(peer);
         router.onLinkClosed(peer);
     }
@@ -180,6 +184,11 @@ public final class Node {
         outside.store().flush();
         peers.flush();
         return more;
+    }
+
+    /** A node that has had only heartbeats and gossip for a while ticks less often, as waking is most of its cost. */
+    public long tickMillis() {
+        return stopping || clock.now() - stirredAt < REST_AFTER_MILLIS ? TICK_MILLIS : RESTING_TICK_MILLIS;
     }
 
     /** Hands over this node's primaries and sends its clients elsewhere. */
@@ -240,7 +249,11 @@ public final class Node {
 
     /** The peer that brought a message is its sender, or a junction. */
     private void dispatch(int peer, int broughtBy, ByteReader in) {
-        switch (Topic.read(in)) {
+        Topic topic = Topic.read(in);
+        if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING) {
+            stirredAt = clock.now();
+        }
+        switch (topic) {
             case REPLICATION -> {
                 hadInput = true;
                 groups.onMessage(peer, in.upTo(Slots.DIRECTORY), MessageCodec.read(in));
@@ -278,7 +291,11 @@ public final class Node {
 
     private void tick(long now) {
         fencing.tick();
-        nextTickAt = (now / TICK_MILLIS + 1) * TICK_MILLIS;
+        if (outside.store().written() != writtenAtLastTick) {
+            writtenAtLastTick = outside.store().written();
+            stirredAt = now;
+        }
+        nextTickAt = (now / tickMillis() + 1) * tickMillis();
         groups.tick();
         moveClientsOn(now);
         if (!serving && !stopping && now - startedAt >= START_ALONE_MILLIS) {
@@ -337,6 +354,7 @@ public final class Node {
         public void forward(byte[] sections) {
             outside.nodeThread().execute(() -> {
                 hadInput = true;
+                stirredAt = clock.now();
                 router.forward(sections);
             });
         }

@@ -167,7 +167,7 @@ public final class Server implements PeerNetwork.Receiver {
         }
         peers.deliverTo(this);
         nodeThread.afterEachBatch(this::turn);
-        nodeThread.every(Node.TICK_MILLIS, () -> {});
+        keepTicking();
         nodeThread.start();
         threads.forEach(EventThread::start);
         return relays;
@@ -187,6 +187,10 @@ public final class Server implements PeerNetwork.Receiver {
 
         thread.afterEachBatch(host::turn);
         return host;
+    }
+
+    private void keepTicking() {
+        nodeThread.after(node.tickMillis(), this::keepTicking);
     }
 
     private boolean turn() {
