@@ -159,6 +159,10 @@ final class Router {
     private void follow(Route route, Leadership news) {
         // A first guess that proves right has lost nothing, unless the primary was still being elected.
         boolean changed = route.primary != news.primary() || (route.term != news.term() && route.term != 0);
+        if (route.primary != news.primary() && route.primary != Replica.NOBODY) {
+            // Otherwise calls would meet a link that is still backing off when the old primary takes its group back.
+            peers.giveUpOn(route.primary, CONFIRM_EVERY_MILLIS);
+        }
         route.primary = news.primary();
         route.term = news.term();
         route.confirmedAt = clock.now();

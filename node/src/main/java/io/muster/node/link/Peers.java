@@ -92,11 +92,18 @@ public final class Peers {
         Peer peer = peer(node);
         if (peer.unansweredSince == 0) {
             peer.unansweredSince = clock.now();
-        } else if (clock.now() - peer.unansweredSince >= REOPEN_AFTER_MILLIS && node != self) {
+        }
+        giveUpOn(node, REOPEN_AFTER_MILLIS);
+        return begin(node, lane, topic);
+    }
+
+    /** Closes the links to a peer that has owed an answer for this long, so that their next use opens fresh ones. */
+    public void giveUpOn(int node, long silentMillis) {
+        Peer peer = peer(node);
+        if (peer.unansweredSince != 0 && clock.now() - peer.unansweredSince >= silentMillis && node != self) {
             peer.unansweredSince = clock.now();
             network.reset(node);
         }
-        return begin(node, lane, topic);
     }
 
     public void flush() {
