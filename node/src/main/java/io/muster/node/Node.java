@@ -147,7 +147,7 @@ public final class Node {
                 serving = true;
             }
             while (in.hasMore()) {
-                dispatch(peer, peer, in);
+                dispatch(peer, peer, Topic.read(in), in);
             }
         } catch (MalformedException e) {
             LOG.error("Node {} sent a malformed packet: {}", peer, e.getMessage());
@@ -248,8 +248,7 @@ public final class Node {
     }
 
     /** The peer that brought a message is its sender, or a junction. */
-    private void dispatch(int peer, int broughtBy, ByteReader in) {
-        Topic topic = Topic.read(in);
+    private void dispatch(int peer, int broughtBy, Topic topic, ByteReader in) {
         if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING) {
             stirredAt = clock.now();
         }
@@ -281,7 +280,7 @@ public final class Node {
                 int sender = in.natural();
                 int destination = in.natural();
                 if (destination == id) {
-                    dispatch(sender, peer, in);
+                    dispatch(sender, peer, Junctions.readCarried(in), in);
                 } else {
                     junctions.passOn(sender, destination, in);
                 }

@@ -5,6 +5,7 @@ import io.muster.placement.ClusterMap;
 import io.muster.placement.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import io.muster.state.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -19,7 +20,7 @@ import java.util.Arrays;
  */
 public final class Junctions {
     /** Up to this many nodes, the extra hop costs more than it saves. */
-    public static final int DIRECT_NODES = Integer.getInteger("direct", 100);
+    private static final int DIRECT_NODES = Integer.getInteger("direct", 100);
 
     private static final long ASK_EVERY_MILLIS = 500;
     private static final long AVOID_AFTER_MILLIS = 1000;
@@ -78,10 +79,19 @@ public final class Junctions {
         }
     }
 
+    /** Reads the topic of what a junction carries, which is only ever calls or replies. */
+    public static Topic readCarried(ByteReader in) {
+        Topic topic = Topic.read(in);
+        if (topic != Topic.CALLS && topic != Topic.REPLIES) {
+            throw new MalformedException("a junction does not carry " + topic);
+        }
+        return topic;
+    }
+
     /** Passes on the calls or replies that follow in the reader. */
     public void passOn(int sender, int destination, ByteReader in) {
         int start = in.position();
-        if (Topic.read(in) == Topic.CALLS) {
+        if (readCarried(in) == Topic.CALLS) {
             in.natural(); // Calls have two numbers before their length, and replies one.
         }
         in.natural();
