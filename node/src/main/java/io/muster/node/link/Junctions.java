@@ -20,7 +20,7 @@ import java.util.Arrays;
  */
 public final class Junctions {
     /** Up to this many nodes, the extra hop costs more than it saves. */
-    private static final int DIRECT_NODES = Integer.getInteger("direct", 100);
+    private static final int DIRECT_NODES = 100;
 
     private static final long ASK_EVERY_MILLIS = 500;
     private static final long AVOID_AFTER_MILLIS = 1000;

@@ -12,7 +12,7 @@ import java.util.List;
  * link never waits, and nor does any in a small cluster. Owned by the node thread.
  */
 final class LinkPacer {
-    private static final long GAP_NANOS_PER_LINK = Long.getLong("pace", 50_000);
+    private static final long GAP_NANOS_PER_LINK = 50_000;
     private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(10);
     private static final int UNPACED_LINKS = 4;
     private static final long CENSUS_NANOS = MILLISECONDS.toNanos(100);
