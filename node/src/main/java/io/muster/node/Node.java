@@ -61,6 +61,7 @@ public final class Node {
     private final NodeClock clock;
     private final Peers peers;
     private final Junctions junctions;
+    private final CatchUp catchUp = new CatchUp();
     private final Relays relays;
     private final Postbox postbox;
     private final Condition condition;
@@ -75,6 +76,7 @@ public final class Node {
     private volatile boolean serving;
     private byte[] activity = {};
     private boolean stopping;
+    private boolean sheddingClients;
     private boolean hadInput;
     private long nextTickAt;
     private long stirredAt;
@@ -195,7 +197,6 @@ public final class Node {
     public void beginShutdown() {
         stopping = true;
         condition.stop();
-        relays.tellAll(Relay::beginLeaving);
     }
 
     public boolean isReadyToStop() {
@@ -296,7 +297,9 @@ public final class Node {
         }
         nextTickAt = (now / tickMillis() + 1) * tickMillis();
         groups.tick();
-        moveClientsOn(now);
+        boolean catchingUp = serving && catchUp.goesOn(groups.isAnyFarBehind(), now);
+        condition.setCatchingUp(catchingUp);
+        shedClients(stopping || catchingUp || isDraining(), now);
         if (!serving && !stopping && now - startedAt >= START_ALONE_MILLIS) {
             serving = true;
         }
@@ -307,7 +310,11 @@ public final class Node {
     }
 
     /** Calls are relayed as usual while the clients move, so that none waits for its new connection. */
-    private void moveClientsOn(long now) {
+    private void shedClients(boolean wanted, long now) {
+        if (wanted != sheddingClients) {
+            sheddingClients = wanted;
+            relays.tellAll(wanted ? Relay::beginShedding : Relay::endShedding);
+        }
         boolean moving = relays.haveClientsToMove();
         if (moving) {
             relays.tellAll(Relay::moveSomeOn);
@@ -316,6 +323,12 @@ public final class Node {
             lastNeededAt = now;
         }
         serving &= now - lastNeededAt < LINGER_MILLIS;
+    }
+
+    /** Its clients move early, as a new welcome lists today's nodes. Later, all those that they know may be gone. */
+    private boolean isDraining() {
+        Member member = map.member(id);
+        return member != null && member.state() == Member.State.DRAINING;
     }
 
     private final class RelayHome implements Home {
@@ -420,18 +433,9 @@ public final class Node {
 
         @Override
         public void useMap(ClusterMap newer) {
-            if (!stopping && isDraining(newer) != isDraining(map)) {
-                // A new welcome lists today's nodes. Later, all those that a client knows may be gone.
-                relays.tellAll(isDraining(newer) ? Relay::beginLeaving : Relay::stay);
-            }
             map = newer;
             router.useMap(newer);
             new Seat(id, newer).join(outside.store());
-        }
-
-        private boolean isDraining(ClusterMap by) {
-            Member member = by.member(id);
-            return member != null && member.state() == Member.State.DRAINING;
         }
 
         private void withGroup(int group, Consumer<Group> action) {

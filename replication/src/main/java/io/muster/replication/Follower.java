@@ -12,6 +12,7 @@ final class Follower {
     private long matchedIndex;
     private long ackedIndex;
     private long trimIndex;
+    private long leaderCommit;
     private long round;
     private long epoch;
     private boolean owesAck;
@@ -29,9 +30,14 @@ final class Follower {
         return trimIndex;
     }
 
+    long leaderCommit() {
+        return leaderCommit;
+    }
+
     void onAppend(Append append) {
         heardAt = state.host.now();
         trimIndex = append.trimIndex();
+        leaderCommit = Math.max(leaderCommit, append.commit());
         owesAck |= append.round() > round; // Reads need no disk, so they do not wait for one.
         round = Math.max(round, append.round());
         epoch = append.epoch();
@@ -85,7 +91,7 @@ final class Follower {
                         round,
                         epoch,
                         state.isTrusted(),
-                        host.isFitToLead(),
+                        host.isFitToLead() && !host.isCatchingUp(),
                         host.isFull(),
                         urgent));
     }

@@ -55,6 +55,11 @@ public final class Replica {
         return state.commit();
     }
 
+    /** How far the group has committed, as far as is known. This replica may not have the entries yet. */
+    public long groupCommit() {
+        return follower == null ? commit() : follower.leaderCommit();
+    }
+
     public Log log() {
         return state.log;
     }

@@ -28,6 +28,11 @@ public interface ReplicaHost {
     /** False while the disk is stalled or the node is stopping. */
     boolean isFitToLead();
 
+    /** While true, the replica is not handed the lead, though it may still win an election. */
+    default boolean isCatchingUp() {
+        return false;
+    }
+
     boolean isFull();
 
     /** Where the group is meant to be. A replica that all its peers have left behind asks there. */

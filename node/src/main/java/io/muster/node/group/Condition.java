@@ -16,6 +16,7 @@ public final class Condition {
     private long waitingSince;
     private boolean stalled;
     private boolean stopping;
+    private boolean catchingUp;
     private boolean diskLow;
     private boolean full;
     private long stateBytes;
@@ -27,6 +28,14 @@ public final class Condition {
 
     public void stop() {
         stopping = true;
+    }
+
+    public void setCatchingUp(boolean value) {
+        catchingUp = value;
+    }
+
+    boolean isCatchingUp() {
+        return catchingUp;
     }
 
     public boolean isFull() {

@@ -88,6 +88,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isCatchingUp() {
+        return services.condition().isCatchingUp();
+    }
+
+    @Override
     public boolean isFitToLead() {
         return services.condition().isFitToLead();
     }

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class Groups {
     private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
 
+    private static final long FAR_BEHIND_ENTRIES = 64;
+
     final Snapshots snapshots;
     final CallRuns runs = new CallRuns();
     long digestsCompared;
@@ -77,6 +79,11 @@ public final class Groups {
 
     public long digestMismatches() {
         return digestMismatches;
+    }
+
+    public boolean isAnyFarBehind() {
+        return all().stream()
+                .anyMatch(group -> group.replica.groupCommit() - group.appliedIndex() > FAR_BEHIND_ENTRIES);
     }
 
     /** Whether a group that could have another primary still has this one. */

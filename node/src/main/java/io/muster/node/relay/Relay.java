@@ -64,7 +64,7 @@ public final class Relay {
     private final ReplyBatch.Reader replyReader = this::onReply;
     private CallMeter meter = CallMeter.NONE;
     private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
-    private boolean leaving;
+    private boolean shedding;
     private int movedAtOnce;
     private int[] groupIds;
     private long nextScanAt;
@@ -156,17 +156,16 @@ public final class Relay {
         });
     }
 
-    /** This node is stopping or draining: new clients are sent elsewhere at once, and the others by {@link #moveSomeOn}. */
-    public void beginLeaving() {
-        leaving = true;
+    /** New clients are sent elsewhere at once, and the others by {@link #moveSomeOn}. */
+    public void beginShedding() {
+        shedding = true;
         toMove.clear();
         toMove.addAll(sessions);
         movedAtOnce = Math.ceilDiv(sessions.size(), MOVE_STEPS);
     }
 
-    /** The drain was cancelled. */
-    public void stay() {
-        leaving = false;
+    public void endShedding() {
+        shedding = false;
         toMove.clear();
     }
 
@@ -182,8 +181,8 @@ public final class Relay {
         return !toMove.isEmpty();
     }
 
-    boolean isLeaving() {
-        return leaving;
+    boolean turnsAwayNewClients() {
+        return shedding || !home.isServing();
     }
 
     void onCall(Session session, Role role, long requestId, byte[] bytes, int offset, int length) {

@@ -137,7 +137,7 @@ public final class Session {
             sayGoodbye(Status.DENIED, "the token is missing or wrong");
         } else {
             sendFrame(Frames.WELCOME, this::writeWelcome);
-            if (relay.isLeaving()) {
+            if (relay.turnsAwayNewClients()) {
                 tellToMoveOn();
             }
         }

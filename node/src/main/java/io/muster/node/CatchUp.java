@@ -1,0 +1,30 @@
+package io.muster.node;
+
+/**
+ * Tells whether a node that found itself far behind at its start is still catching up. Its turns are long meanwhile, so
+ * any primary or client that it took back would be slow.
+ */
+final class CatchUp {
+    /** By this long after its first peer, a node has heard from the primaries. */
+    private static final long NOTICE_MILLIS = 500;
+
+    private static final long SETTLE_MILLIS = 2000;
+    private static final long LONGEST_MILLIS = 30_000;
+
+    private long beganAt;
+    private long endsAt;
+    private boolean fellBehind;
+
+    /** Called on every tick while the node serves. */
+    boolean goesOn(boolean behind, long now) {
+        if (beganAt == 0) {
+            beganAt = now;
+            endsAt = now + NOTICE_MILLIS;
+        }
+        if (behind && now < endsAt) {
+            fellBehind = true;
+            endsAt = Math.min(now + SETTLE_MILLIS, beganAt + LONGEST_MILLIS);
+        }
+        return fellBehind && now < endsAt;
+    }
+}
