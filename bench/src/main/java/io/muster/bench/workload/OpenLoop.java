@@ -9,7 +9,9 @@ import org.apache.commons.rng.UniformRandomProvider;
 
 /** Sends calls at the run's rate, each from a worker drawn at random, whether or not earlier ones were answered. */
 final class OpenLoop implements Driver {
-    private static final int CALLS_PER_SECOND_PER_PACER = 50_000;
+    /** A pacer writes to sockets itself, and falls behind at about 40,000 writes a second. */
+    private static final int CALLS_PER_SECOND_PER_PACER = 15_000;
+
     private static final int MOST_UNANSWERED = 500_000;
 
     private final Run run;
@@ -26,7 +28,7 @@ final class OpenLoop implements Driver {
     @Override
     public void start(List<Caller> callers) {
         double rate = (double) run.options().rate() / run.options().parts();
-        int mostPacers = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+        int mostPacers = Runtime.getRuntime().availableProcessors();
         int count = Math.clamp((long) Math.ceil(rate / CALLS_PER_SECOND_PER_PACER), 1, mostPacers);
         for (int i = 0; i < count; i++) {
             Pacer pacer = new Pacer(run.window(), rate / count, MOST_UNANSWERED / count);
