@@ -6,7 +6,7 @@ package io.muster.replication;
  * @param electionMillis the least silence after which a backup looks for a new primary
  */
 public record Timing(long heartbeatMillis, long electionMillis) {
-    public static final Timing DEFAULT = new Timing(30, 150);
+    public static final Timing DEFAULT = new Timing(100, 500);
 
     /** Heartbeats never come slower than by default, so that nodes whose timeouts differ get along. */
     public static Timing electingAfter(long millis) {
