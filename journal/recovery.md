@@ -25,7 +25,9 @@ Decisions on the way:
 - **Replicas known to be empty** do answer, or one wiped node would block a restart of all three. But a recovery needs
   fewer than a majority of them, so two empty replicas never vouch for each other.
 - **A new voter** has made no promise that it could have forgotten. Its promotion names its life (a random number for
-  this run), and on seeing that it is trusted with no witnesses. That is what lets a dead node be replaced.
+  this run), and on seeing that it is trusted with no witnesses. That is what lets a dead node be replaced. The
+  first version forgot that a deposed leader could promote a learner that had since been a voter and been wiped, so a
+  promotion now waits for a quorum round that began after that life did.
 - **A split's child** inherits its parent's trust if the split is past the parent's log at its last recovery.
 - **A mere process restart** keeps trust. The replica's record names the disk's lineage, which the store keeps only while
   a mark in memory-backed storage proves the disk current. One comparison makes every replica suspect at once, with no
