@@ -104,9 +104,6 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.5.4</version>
           <configuration>
-            <!-- A test class and its cluster keep about four cores busy. -->
-            <forkCount>0.25C</forkCount>
-            <reuseForks>false</reuseForks>
             <!-- Nothing here lives long enough to repay the optimizing compiler. -->
             <argLine>-XX:TieredStopAtLevel=1</argLine>
             <environmentVariables>
@@ -146,6 +143,21 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- To share out test classes, Maven must be able to load them itself. Each keeps about four cores busy. -->
+      <id>side-by-side</id>
+      <activation><jdk>[25,)</jdk></activation>
+      <build>
+        <pluginManagement>
+          <plugins>
+            <plugin>
+              <artifactId>maven-failsafe-plugin</artifactId>
+              <configuration><forkCount>0.25C</forkCount><reuseForks>false</reuseForks></configuration>
+            </plugin>
+          </plugins>
+        </pluginManagement>
       </build>
     </profile>
     <profile>
