@@ -62,7 +62,8 @@ and that opens a link to everyone.
 
 ## Smaller changes
 
-- An idle node ticks every 50 ms instead of 10. Each tick also woke the log's thread to look at the free space.
+- An idle node ticks every 50 ms instead of 10. Each tick also woke the log's thread to look at the free space. The
+  saving was not measured against the old tick.
 - After a one-way partition healed, calls waited 1.2 s when the node took its groups back. The likely cause is connections that TCP had
   backed off, so a router now drops its links to a primary that was replaced while silent. That fault was not run again.
 
@@ -70,7 +71,7 @@ and that opens a link to everyone.
 
 | Miss | Next |
 |---|---|
-| p99 of `mix` | G1 paused for 21 ms at the median, 93 ms at p99, and a call passes three nodes. The longest pauses came as the heap grew into untouched memory. Then fewer packets: send an entry to one backup at once and the other lazily, and let reads share the next write's round. |
+| p99 of `mix` | G1 paused for 21 ms at the median, 93 ms at p99, and a call passes three nodes. The longest pauses came as the heap grew into untouched memory. Try ZGC on a heap touched in advance; our two attempts gave no figure. Then fewer packets: send an entry to one backup at once and the other lazily, and let reads share the next write's round. |
 | `round`, `hot` | They are 6,000 callers divided by a latency of 25 ms, mostly in the tunnel. Measure on a real network first. |
 | Waits over 1 s | A client that leaves a silent node can draw another silent one, and each try costs 400 ms. Try two at once. |
 | Links at 200 nodes | Ask who leads through the junction, and wait longer before asking directly. |
