@@ -129,6 +129,16 @@ class RedisPortIT {
     }
 
     @Test
+    void aClientThatHasClosedItsSendingHalfGetsEveryReplyOfALongPipeline() throws Exception {
+        String sets = ("SET half-closed " + "x".repeat(50_000) + "\r\n").repeat(20);
+        for (int i = 0; i < 20; i++) {
+            assertThat(say(sets + "PING")).isEqualTo("+OK\r\n".repeat(20) + "+PONG\r\n");
+        }
+        assertThat(say("GET half-closed\r\n".repeat(400) + "PING").length())
+                .isEqualTo(400 * ("$50000\r\n\r\n".length() + 50_000) + "+PONG\r\n".length());
+    }
+
+    @Test
     void e1_incrementsRunOnceThroughAFailover() throws Exception {
         ClusterView view = cluster.view();
         String key = Stream.iterate(0, i -> i + 1)
