@@ -9,6 +9,7 @@ public final class Meter {
     private static final int MAX_DEPTH = 256;
     private static final long MAX_CPU_MILLIS = 200;
     private static final long MAX_ALLOCATED_MIB = 64;
+    private static final String TOO_MUCH_MEMORY = "allocated more than " + MAX_ALLOCATED_MIB + " MiB";
     private static final int MAX_ARRAY_LENGTH = 16 << 20;
     private static final int STEPS_PER_LOOK = 256;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -71,21 +72,31 @@ public final class Meter {
         return overrun;
     }
 
+    /** At the end of a call, whose last array may have passed the limit by itself. */
+    void finish() {
+        if (overrun == null && cpuNanosAtStart >= 0 && hasAllocatedTooMuch()) {
+            overrun = TOO_MUCH_MEMORY;
+        }
+    }
+
     /** Counts from the first look, so that a short call never asks the system. Pauses take no processor time. */
     private void look() {
         if (overrun != null) {
             throw stop(overrun);
         }
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        long allocated = THREADS.getCurrentThreadAllocatedBytes();
         if (cpuNanosAtStart < 0) {
             cpuNanosAtStart = cpuNanos;
-            allocatedAtStart = allocated;
+            allocatedAtStart = THREADS.getCurrentThreadAllocatedBytes();
         } else if (cpuNanos - cpuNanosAtStart > MAX_CPU_MILLIS * 1_000_000) {
             throw stop("ran for more than " + MAX_CPU_MILLIS + " ms");
-        } else if (allocated - allocatedAtStart > MAX_ALLOCATED_MIB << 20) {
-            throw stop("allocated more than " + MAX_ALLOCATED_MIB + " MiB");
+        } else if (hasAllocatedTooMuch()) {
+            throw stop(TOO_MUCH_MEMORY);
         }
+    }
+
+    private boolean hasAllocatedTooMuch() {
+        return THREADS.getCurrentThreadAllocatedBytes() - allocatedAtStart > MAX_ALLOCATED_MIB << 20;
     }
 
     private Error stop(String why) {

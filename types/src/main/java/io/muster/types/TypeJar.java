@@ -70,6 +70,7 @@ public final class TypeJar implements Program {
         try {
             Implementation.Outcome outcome =
                     Objects.requireNonNull(types.get(type)).call(state, method, arguments);
+            meter.finish();
             trouble = meter.overrun();
             if (trouble == null) {
                 return new Run(outcome.result(), outcome.state(), true, System.nanoTime() - start);

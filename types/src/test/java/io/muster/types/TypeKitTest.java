@@ -35,6 +35,7 @@ class TypeKitTest {
             while (true) { try { poke(n); } catch (Throwable ignored) {} }   | nested more than 256
             return new long[Integer.MAX_VALUE - 9].length;                   | made an array
             var all = new ArrayList<>(); while (true) all.add(new long[999]); | allocated more than
+            return new long[9 << 20].length;                                 | allocated more than
             text = "x".repeat(2 << 20); return 0;                            | fields would take
             """)
     void aMethodThatFailsChangesNothing(String misdeed, String message) throws IOException {
