@@ -157,6 +157,10 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
         assert asyncio.run(read(by_name)) == [large, None] * 2
         with muster.Client(proxy.address, **settings) as client, fails_with(DidNotHappenError, Status.DENIED):
             client.ready()
+        # An authority's file demands the name that all nodes share, whichever host was dialed.
+        settings["tls"] = certificate
+        with muster.Client(by_name, **settings) as client, fails_with(DidNotHappenError, Status.DENIED):
+            client.ready()
 
 
 def test_a_client_goes_back_to_the_node_that_it_had_to_leave(cluster, run, monkeypatch):

@@ -139,6 +139,33 @@ class SecurityIT {
     }
 
     @Test
+    void noRedisCommandRunsOnAWrongToken() throws Exception {
+        Address port = sidePort(Member::resp);
+        String token = tokenIn(credentials.worker());
+        String everyWay = """
+                INCR shut
+                MULTI
+                INCR shut
+                EXEC
+                MUSTER.CALL counter shut add 1
+                MUSTER.ORDER KEY
+                INFO
+                HELLO 3
+                """;
+        for (String wrong : List.of("AUTH ''", "AUTH " + token + "0", "AUTH " + token + " x", "HELLO 3 AUTH ada x")) {
+            assertThat(talk(port, tls(), wrong + "\r\n" + everyWay + "QUIT\r\n"))
+                    .matches("-WRONGPASS.*\r\n(-(NOAUTH|ERR EXEC).*\r\n){8}\\+OK\r\n")
+                    .doesNotContain(token);
+        }
+        assertThat(talk(port, tls(), "*2\r\n$4\r\nAUTH\r\n$20000\r\n")).contains("16 KiB before AUTH");
+        assertThat(talk(
+                        port,
+                        tls(),
+                        "AUTH ada " + token + "\r\nEXISTS shut\r\nMUSTER.CALL $range 0 pause 1\r\nQUIT\r\n"))
+                .matches("\\+OK\r\n:0\r\n-DENIED.*\r\n\\+OK\r\n");
+    }
+
+    @Test
     void theHttpPortNeedsTlsAndTheRightToken() throws Exception {
         String workers = tokenIn(credentials.worker());
         assertThat(get(SocketFactory.getDefault(), "/metrics", workers)).contains(" 400 ", "use https");

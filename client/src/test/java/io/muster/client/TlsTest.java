@@ -29,7 +29,12 @@ class TlsTest {
 
     @BeforeAll
     static void startNode() throws Exception {
-        Path keys = folder.resolve("keys.p12");
+        certificate = folder.resolve("node.pem");
+        node = nodeCalled(Tls.NODE_NAME, certificate);
+    }
+
+    private static SocketNode nodeCalled(String name, Path certificate) throws Exception {
+        Path keys = folder.resolve(name + ".p12");
         String keytool =
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
         Process making = new ProcessBuilder(
@@ -42,7 +47,7 @@ class TlsTest {
                         "-dname",
                         "CN=node",
                         "-ext",
-                        "san=dns:" + Tls.NODE_NAME,
+                        "san=dns:" + name,
                         "-keystore",
                         keys.toString(),
                         "-storepass",
@@ -53,14 +58,12 @@ class TlsTest {
         KeyStore store = KeyStore.getInstance(keys.toFile(), PASSWORD.toCharArray());
         String encoded = Base64.getMimeEncoder()
                 .encodeToString(store.getCertificate("node").getEncoded());
-        certificate = Files.writeString(
-                folder.resolve("node.pem"),
-                "-----BEGIN CERTIFICATE-----\n" + encoded + "\n-----END CERTIFICATE-----\n");
+        Files.writeString(certificate, "-----BEGIN CERTIFICATE-----\n" + encoded + "\n-----END CERTIFICATE-----\n");
         KeyManagerFactory managers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
         managers.init(store, PASSWORD.toCharArray());
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(managers.getKeyManagers(), null, null);
-        node = new SocketNode(context.getServerSocketFactory());
+        return new SocketNode(context.getServerSocketFactory());
     }
 
     @AfterAll
@@ -88,6 +91,23 @@ class TlsTest {
                         .tls(Tls.trusting(certificate).context())::connect)
                 .isInstanceOf(DidNotHappenException.class)
                 .hasMessageContainingAll("certificate was not accepted", "subject alternative names");
+    }
+
+    @Test
+    void aTrustedCertificateForTheHostSuitsAContextOfOnesOwnButNotCredentials() throws Exception {
+        Path trusted = folder.resolve("localhost.pem");
+        try (SocketNode other = nodeCalled("localhost", trusted)) {
+            String address = "localhost:" + other.port();
+            assertThatThrownBy(Muster.builder().addresses(address).credentials(Credentials.of(trusted, ""))::connect)
+                    .isInstanceOf(DidNotHappenException.class)
+                    .hasMessageContaining(Tls.NODE_NAME);
+            try (Muster muster = Muster.builder()
+                    .addresses(address)
+                    .tls(Tls.trusting(trusted).context())
+                    .connect()) {
+                SocketTest.assertEchoes(muster, 10);
+            }
+        }
     }
 
     @Test
