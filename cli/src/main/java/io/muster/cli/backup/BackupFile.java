@@ -55,6 +55,7 @@ final class BackupFile {
         Writer(Path file, String label) throws IOException {
             this.file = file.toAbsolutePath();
             partial = Files.createTempFile(this.file.getParent(), file.getFileName() + ".", ".partial");
+            partial.toFile().deleteOnExit(); // Ctrl-C skips close().
             channel = FileChannel.open(partial, StandardOpenOption.WRITE);
             out = new DataOutputStream(
                     new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
