@@ -12,6 +12,8 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
+import io.muster.simulation.workload.AbandonedBackups;
+import io.muster.simulation.workload.OwnTypeCalls;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.ShortNamespace;
@@ -96,6 +98,12 @@ public final class SeededRun {
             cluster.operator()
                     .createNamespace(
                             "short", namespace -> workloads.add(new ShortNamespace(cluster, namespace, lifetime)));
+        }
+        if (dice.chance(0.3)) {
+            workloads.add(new OwnTypeCalls(cluster));
+        }
+        if (dice.chance(0.15)) {
+            workloads.add(new AbandonedBackups(cluster));
         }
     }
 

@@ -30,6 +30,8 @@ class SeedsTest {
                         "answer SUPERSEDED (unknown)",
                         "worker run twice at once",
                         "worker thawed after its namespace had gone",
+                        "type deployed",
+                        "backup's image opened",
                         "training run completed");
     }
 

@@ -1,6 +1,7 @@
 package io.muster.simulation.cluster;
 
 import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
@@ -10,6 +11,9 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Result;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,6 +82,22 @@ public final class Operator {
             cluster.world().count("operator", "namespace dropped");
             then.run();
         });
+    }
+
+    /** Calls a {@code $range} method on each group of data in turn. */
+    public void changeEveryGroup(String method, List<Object> arguments, Runnable then) {
+        changeGroupsFrom(0, method, arguments, then);
+    }
+
+    private void changeGroupsFrom(long slot, String method, List<Object> arguments, Runnable then) {
+        if (slot == Slots.COUNT) {
+            then.run();
+            return;
+        }
+        insist(
+                muster -> muster.callAsync(Operation.RANGE_TYPE, Long.toString(slot), method, arguments.toArray())
+                        .thenApply(fields -> ((Map<?, ?>) requireNonNull(fields)).get("end")),
+                end -> changeGroupsFrom(required(end).number(), method, arguments, then));
     }
 
     private void insist(Function<Muster, CompletableFuture<?>> call, Consumer<Result> then) {

@@ -115,7 +115,8 @@ public final class Setup {
         return new GroupStates(
                 Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
                         .toList(),
-                node.forgetAfterMillis());
+                node.forgetAfterMillis(),
+                _ -> new TurnProgram());
     }
 
     Member member(int id, int machine) {

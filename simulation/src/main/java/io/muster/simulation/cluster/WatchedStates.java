@@ -1,8 +1,11 @@
 package io.muster.simulation.cluster;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
+import io.muster.simulation.kernel.Violation;
 import io.muster.state.GroupState;
 import io.muster.state.HotObject;
+import io.muster.state.Objection;
 import io.muster.state.Replies;
 import io.muster.state.Slots;
 import java.util.List;
@@ -39,6 +42,16 @@ final class WatchedStates implements GroupState.Factory {
                 return new Watched(restorer.finish());
             }
         };
+    }
+
+    /** Every simulated type is deterministic. */
+    @Override
+    public List<Objection> takeObjections() {
+        List<Objection> objections = states.takeObjections();
+        if (!objections.isEmpty()) {
+            throw new Violation(machine + " ran a deployed type to another end than its primary: " + objections);
+        }
+        return objections;
     }
 
     /** Empty while the node has an image of its own open. */
@@ -85,6 +98,21 @@ final class WatchedStates implements GroupState.Factory {
                 machine.reached(Moment.RETRY_RECOGNISED);
             }
             return answered;
+        }
+
+        @Override
+        public byte @Nullable [] proposeRounds(long term) {
+            return state.proposeRounds(term);
+        }
+
+        @Override
+        public void applyRounds(ByteReader rounds, Replies replies) {
+            state.applyRounds(rounds, replies);
+        }
+
+        @Override
+        public boolean isPausedFor(long backup) {
+            return state.isPausedFor(backup);
         }
 
         @Override

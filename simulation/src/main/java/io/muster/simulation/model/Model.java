@@ -17,6 +17,7 @@ public interface Model {
             case "barrier" -> BarrierModel.UNUSED;
             case "value" -> ValueModel.UNSET;
             case "queue" -> QueueModel.EMPTY;
+            case "turn" -> new TurnModel(0, List.of());
             default -> throw new IllegalArgumentException("no model of " + type);
         };
     }

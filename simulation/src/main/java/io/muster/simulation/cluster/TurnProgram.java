@@ -1,0 +1,22 @@
+package io.muster.simulation.cluster;
+
+import io.muster.objects.Program;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Values;
+
+/** Stands in for every deployed jar, since real ones are metered by a real clock. */
+final class TurnProgram implements Program {
+    @Override
+    public Run run(String type, byte[] state, String method, ByteReader arguments) {
+        long count = state.length == 0 ? 0 : new ByteReader(state).varint();
+        if (method.equals("get")) {
+            return new Run(Values.result(count), state, true, 0);
+        }
+        if (method.equals("take") && count % 2 != 0) {
+            return new Run(null, state, true, 0);
+        }
+        return new Run(
+                Values.result(count + 1), new ByteWriter().varint(count + 1).toArray(), true, 0);
+    }
+}

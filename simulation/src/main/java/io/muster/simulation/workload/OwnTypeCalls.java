@@ -1,0 +1,74 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Calls to a deployed type, some of which block, while a second version of it is deployed. */
+public final class OwnTypeCalls implements Workload {
+    private static final String TYPE = "turn";
+    private static final List<String> METHODS = List.of("add", "add", "get", "take");
+
+    private final Cluster cluster;
+    private final Dice dice;
+    private final List<String> objects;
+    private final List<SimulatedClient> callers = new ArrayList<>();
+    private int versionsDeployed;
+    private boolean finishing;
+
+    public OwnTypeCalls(Cluster cluster) {
+        this.cluster = cluster;
+        dice = cluster.world().newDice();
+        objects = dice.ints(2, 0, 1000).mapToObj(number -> "turn-" + number).toList();
+        deploy(() -> {
+            for (int i = dice.between(2, 4); i > 0; i--) {
+                callers.add(cluster.connect("own caller", null));
+                keepCalling(callers.getLast());
+            }
+            cluster.world().after(dice.nextLong(5 * SECOND), () -> deploy(() -> {}));
+        });
+    }
+
+    private void deploy(Runnable then) {
+        var kinds = new TreeMap<>(Map.of("add", "changes", "get", "reads", "take", "waits"));
+        int version = versionsDeployed + 1;
+        cluster.operator()
+                .changeEveryGroup("deploy", List.of(version, new byte[] {(byte) version}, Map.of(TYPE, kinds)), () -> {
+                    versionsDeployed = version;
+                    cluster.world().count("operator", "type deployed");
+                    then.run();
+                });
+    }
+
+    private void keepCalling(SimulatedClient caller) {
+        caller.process().after(dice.chance(0.4) ? 0 : dice.nextLong(200 * MILLISECOND), () -> {
+            if (!finishing) {
+                Request request = Request.of(TYPE, dice.pick(objects), dice.pick(METHODS));
+                caller.call(request.isWait() ? request.withWaitLimit(dice.spread(1, 1000) - 1) : request)
+                        .then(_ -> keepCalling(caller));
+            }
+        });
+    }
+
+    @Override
+    public void finish() {
+        finishing = true;
+        if (versionsDeployed > 0) {
+            callers.add(cluster.connect("own sweeper", null));
+            objects.forEach(name -> callers.getLast().call(Request.of(TYPE, name, "get")));
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return versionsDeployed == 2 && callers.stream().noneMatch(SimulatedClient::awaitsAnswers);
+    }
+}
