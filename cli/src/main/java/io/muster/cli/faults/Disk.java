@@ -4,8 +4,10 @@ import io.muster.storage.FileDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +15,12 @@ import org.apache.commons.io.file.PathUtils;
 
 /** A node's data folder, and what can befall it. All but the ballast is for while the node is down. */
 final class Disk {
+    /** Places in every kind of file: its preamble's salt, and the first frame, which is a checkpoint or a header. */
+    static final int SALT_AT = 8;
+
+    static final int FIRST_PAYLOAD_AT = 40;
+
+    private static final int FRAME_CHECKSUM_AT = 12;
     private static final int BALLAST_BLOCK_BYTES = 4096;
 
     private final Path folder;
@@ -58,13 +66,26 @@ final class Disk {
     /** Flips a bit early in each file of a kind, where what it holds was surely acknowledged. */
     void flipBits(String prefix) throws IOException {
         for (Path path : files(prefix)) {
-            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-                long position = Math.min(file.length() / 2, 20_000);
-                file.seek(position);
-                int original = file.read();
-                file.seek(position);
-                file.write(original ^ 0x10);
-            }
+            flipBit(path, Math.min(Files.size(path) / 2, 20_000));
+        }
+    }
+
+    void flipBitsAt(String prefix, long position) throws IOException {
+        for (Path path : files(prefix)) {
+            flipBit(path, position);
+        }
+    }
+
+    /** A log file may be longer than its log. Each of its frames starts with the salt that its preamble gives. */
+    void flipBitInLastBatch() throws IOException {
+        Path newest = Collections.max(files("log-"));
+        String bytes = Files.readString(newest, StandardCharsets.ISO_8859_1);
+        flipBit(newest, bytes.lastIndexOf(bytes.substring(SALT_AT, SALT_AT + Long.BYTES)) + FRAME_CHECKSUM_AT);
+    }
+
+    void deleteAll(String prefix) throws IOException {
+        for (Path path : files(prefix)) {
+            Files.delete(path);
         }
     }
 
@@ -112,6 +133,15 @@ final class Disk {
                 Programs.run(List.of("umount", "--lazy", folder.toString()));
             }
             PathUtils.deleteDirectory(folder);
+        }
+    }
+
+    private static void flipBit(Path path, long position) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(position);
+            int original = file.read();
+            file.seek(position);
+            file.write(original ^ 0x10);
         }
     }
 }

@@ -6,6 +6,8 @@ import io.muster.faults.load.Paced;
 import io.muster.faults.record.Exchange;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.function.IOConsumer;
@@ -42,7 +44,7 @@ final class DiskFaults {
     static void rolledBack(Trial trial) throws IOException, InterruptedException {
         trial.underProbes();
         trial.underMixedLoad();
-        for (boolean rebooted : trial.size.repeats() > 1 ? List.of(false, true) : List.of(true)) {
+        for (boolean rebooted : List.of(false, true)) {
             Machine victim = trial.hotPrimary();
             victim.kill();
             victim.disk().backUp();
@@ -77,11 +79,42 @@ final class DiskFaults {
         trial.rig.othersThan(victim).getFirst().start();
     }
 
+    /** D6, at each kind of place. Some of this damage loses nothing, so it is the record that judges what is served. */
+    static void damagedFiles(Trial trial) throws IOException, InterruptedException {
+        Machine victim = trial.hotPrimary();
+        Overload.addData(trial);
+        trial.await(Trial.PROGRESS, "a quiet node saves snapshots", () -> hasSnapshots(victim));
+        trial.underProbes();
+        trial.underMixedLoad();
+        List<IOConsumer<Disk>> harms = new ArrayList<>(List.of(
+                disk -> disk.flipBitsAt("log-", Disk.SALT_AT),
+                disk -> disk.flipBitsAt("log-", Disk.FIRST_PAYLOAD_AT),
+                Disk::flipBitInLastBatch,
+                disk -> disk.deleteAll("log-"),
+                disk -> disk.flipBitsAt("snapshot-", Disk.SALT_AT),
+                disk -> disk.flipBitsAt("snapshot-", Disk.FIRST_PAYLOAD_AT),
+                disk -> disk.deleteAll("snapshot-"),
+                disk -> disk.flipBitsAt("identity", Disk.FIRST_PAYLOAD_AT),
+                disk -> {
+                    disk.flipBitsAt("identity", Disk.FIRST_PAYLOAD_AT);
+                    disk.flipBitsAt("log-", Disk.FIRST_PAYLOAD_AT);
+                }));
+        Collections.shuffle(harms, trial.dice);
+        for (IOConsumer<Disk> harm : harms) {
+            Machine witness =
+                    harmOneOfTwoCopies(trial, victim, trial.dice.nextBoolean() ? harm : harm.andThen(Disk::clearMark));
+            trial.linger(1500);
+            witness.start();
+            trial.awaitHealthy();
+        }
+    }
+
     /** A node that cannot write may exit. It must do no harm, and come back once there is room. */
     static void full(Trial trial) throws IOException, InterruptedException {
         trial.underProbes();
         trial.underMixedLoad();
         Machine victim = trial.hotPrimary();
+        expectNoFailureSince(trial, 0);
         victim.mayExit();
         victim.disk().addBallast();
         trial.linger(3000);
@@ -90,6 +123,11 @@ final class DiskFaults {
         victim.kill();
         victim.disk().dropBallast();
         victim.start();
+        trial.awaitHealthy();
+        trial.linger(2000);
+        long roomy = trial.recorder.now();
+        trial.linger(1000);
+        expectNoFailureSince(trial, roomy);
     }
 
     /** D5. The survivor has everything, so even the forced recovery must lose nothing. */
@@ -139,15 +177,7 @@ final class DiskFaults {
      */
     private static void loseOneOfTwoCopies(Trial trial, Machine victim, IOConsumer<Disk> harm)
             throws IOException, InterruptedException {
-        Machine behind = trial.rig.othersThan(victim).getFirst();
-        Machine witness = trial.rig.othersThan(victim).getLast();
-        behind.kill();
-        trial.awaitService("with a node dead");
-        trial.linger(500);
-        witness.kill();
-        victim.kill();
-        harm.accept(victim.disk());
-        trial.rig.start(List.of(victim, behind));
+        Machine witness = harmOneOfTwoCopies(trial, victim, harm);
         expectRefusal(trial, "a majority that lacks acknowledged calls serves nothing");
         trial.expect(
                 OPERATIONS,
@@ -159,6 +189,21 @@ final class DiskFaults {
                         .anyMatch(line -> line.contains("Start") && line.contains(witness.address())));
         witness.start();
         trial.awaitHealthy();
+    }
+
+    /** Returns the node that has the other copy, and is down. */
+    private static Machine harmOneOfTwoCopies(Trial trial, Machine victim, IOConsumer<Disk> harm)
+            throws IOException, InterruptedException {
+        Machine behind = trial.rig.othersThan(victim).getFirst();
+        Machine witness = trial.rig.othersThan(victim).getLast();
+        behind.kill();
+        trial.awaitService("with a node dead");
+        trial.linger(500);
+        witness.kill();
+        victim.kill();
+        harm.accept(victim.disk());
+        trial.rig.start(List.of(victim, behind));
+        return witness;
     }
 
     private static void expectRefusal(Trial trial, String check) {
@@ -177,6 +222,15 @@ final class DiskFaults {
                 calls.stream()
                         .map(CompletableFuture::join)
                         .filter(Exchange::isOk)
+                        .map(Exchange::toString)
+                        .toList());
+    }
+
+    private static void expectNoFailureSince(Trial trial, long instant) {
+        trial.note(
+                Trial.PROGRESS,
+                "nothing is refused while every disk has room",
+                Report.failures(trial.exchangesSince(instant)).stream()
                         .map(Exchange::toString)
                         .toList());
     }

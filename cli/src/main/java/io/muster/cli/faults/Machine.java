@@ -65,18 +65,14 @@ final class Machine {
         int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_CORES);
         jvmFlags.addAll(List.of("-Xms128m", "-Xmx" + hardware.heapMib() + "m", "-XX:ActiveProcessorCount=" + cores));
         jvmFlags.addAll(rig.jvmFlags());
-        List<String> others =
-                rig.othersThan(this).stream().map(Machine::address).toList();
-        process()
-                .start(
-                        jvmFlags,
-                        List.of(
-                                "--cluster-id=" + rig.clusterId(),
-                                "--advertise=" + address(),
-                                "--resp-port=" + whereabouts().resp(),
-                                "--http-port=" + whereabouts().http(),
-                                "--repair-after=" + hardware.repairAfterSeconds() + "s",
-                                "--join=" + String.join(",", others)));
+        List<String> nodeFlags = new ArrayList<>(List.of(
+                "--cluster-id=" + rig.clusterId(),
+                "--advertise=" + address(),
+                "--resp-port=" + whereabouts().resp(),
+                "--http-port=" + whereabouts().http(),
+                "--repair-after=" + hardware.repairAfterSeconds() + "s"));
+        rig.othersThan(this).forEach(other -> nodeFlags.add("--join=" + other.address()));
+        process().start(jvmFlags, nodeFlags);
         meantToRun = true;
         openProxy();
         rig.log(this + " started");
@@ -153,8 +149,7 @@ final class Machine {
     }
 
     private void signal(String name) throws IOException {
-        Programs.Outcome outcome = Programs.run(
-                List.of("sh", "-c", "kill -s " + name + " " + process().pid()));
+        Programs.Outcome outcome = Programs.signal(name, process().pid());
         if (outcome.status() != 0) {
             throw new IOException("could not signal " + this + ": " + outcome.output());
         }

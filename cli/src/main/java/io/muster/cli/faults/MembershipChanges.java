@@ -100,7 +100,7 @@ final class MembershipChanges {
     }
 
     /** A drain may rightly be refused during a failover, and an operator would then ask again. */
-    private static boolean drain(Rig rig, Machine machine, boolean mayBeRefused) throws IOException {
+    static boolean drain(Rig rig, Machine machine, boolean mayBeRefused) throws IOException {
         for (int tries = mayBeRefused ? 10 : 1; tries > 0; tries--) {
             if (rig.operate("drain", machine.address(), "--wait=3m").status() == 0) {
                 return true;
@@ -109,7 +109,7 @@ final class MembershipChanges {
         return false;
     }
 
-    private static void killOneOf(Trial trial, List<Machine> machines) throws IOException, InterruptedException {
+    static void killOneOf(Trial trial, List<Machine> machines) throws IOException, InterruptedException {
         trial.linger(1000);
         Machine victim = trial.dice.pick(machines);
         victim.kill();
@@ -117,7 +117,7 @@ final class MembershipChanges {
         victim.start();
     }
 
-    private static boolean usesAll(ClusterView view, List<Machine> machines) {
+    static boolean usesAll(ClusterView view, List<Machine> machines) {
         return view.health().isHealthy()
                 && view.health().nodes().stream()
                                 .filter(node -> node.answered() && node.replicas() > 0)

@@ -31,7 +31,7 @@ final class Overload {
 
     private static final int PACERS = 6;
     private static final int OVERLOAD_STEPS = 3;
-    private static final int OVERLOAD_SECONDS = 6;
+    private static final int OVERLOAD_SECONDS = 10;
     private static final int GAUGE_CONNECTIONS = 24;
     private static final int GAUGE_CALLS_EACH = 16;
     private static final int FILLER_LONGS = 32 << 10;
@@ -65,6 +65,10 @@ final class Overload {
             offered = calls.size() / OVERLOAD_SECONDS;
             served = Math.max(served, calls.stream().filter(Exchange::isOk).count() / OVERLOAD_SECONDS);
         }
+        trial.expect(
+                OVERLOAD,
+                "the load really was more than the cluster served",
+                trial.recorder.exchanges().stream().anyMatch(Exchange::hasFailed));
         gauge.measureRecovery();
         trial.figure("most calls a second served", served);
         trial.figure("calls a second offered", offered);
@@ -202,7 +206,7 @@ final class Overload {
                         .toList());
     }
 
-    private static void expectBoundedMemory(Trial trial) throws IOException {
+    static void expectBoundedMemory(Trial trial) throws IOException {
         int heapMib = trial.rig.hardware().heapMib();
         trial.figure("MiB of heap allowed", heapMib);
         for (Machine machine : trial.rig.machines()) {

@@ -56,6 +56,20 @@ final class Rig {
         start(machines);
     }
 
+    /** Puts an empty cluster in this one's place, with its id and its founders' addresses. */
+    void foundAnew() throws IOException {
+        dismantle();
+        portsTaken = 0;
+        found();
+    }
+
+    /** A cluster of one node beside this one, yet to be founded. */
+    Rig another(Path otherFolder) {
+        Rig other = new Rig(hardware.withNodes(1), jvmFlags, otherFolder, takePorts(), log);
+        Runtime.getRuntime().addShutdownHook(new Thread(other::dismantle));
+        return other;
+    }
+
     /** A blank one, which joins when it is started. */
     Machine addMachine() {
         machines.add(new Machine(this, machines.size(), takePorts()));
@@ -102,10 +116,19 @@ final class Rig {
 
     /** Runs a {@code muster} command on the cluster, as its operator would. */
     Programs.Outcome operate(String... arguments) throws IOException {
+        return outcomeOf(begin(arguments));
+    }
+
+    Process begin(String... arguments) throws IOException {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.add("--cluster=" + String.join(",", addresses()));
-        Programs.Outcome outcome = Programs.run(Programs.muster(List.of("-XX:TieredStopAtLevel=1", "-Xmx128m"), all));
-        log("muster " + String.join(" ", arguments) + " -> " + outcome.status() + "\n" + outcome.output());
+        log("muster " + String.join(" ", arguments));
+        return Programs.start(Programs.muster(Programs.BRIEF_JVM, all));
+    }
+
+    Programs.Outcome outcomeOf(Process command) throws IOException {
+        Programs.Outcome outcome = Programs.outcomeOf(command);
+        log("exit status " + outcome.status() + "\n" + outcome.output());
         return outcome;
     }
 

@@ -12,6 +12,12 @@ import java.util.Set;
 enum Scenario {
     GROW_AND_SHRINK(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, false)),
     GROW_AND_SHRINK_WITH_KILLS(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, true)),
+    REDIS_LIMITS(THREE_NODES.withHeapMib(512), 2, RedisLimits::play),
+    DAMAGED_FILES(THREE_NODES, 2, DiskFaults::damagedFiles),
+    OWN_TYPE(THREE_NODES, 4, OwnTypeFaults::play),
+    BACKUP(THREE_NODES, 3, BackupFaults::backUp),
+    RESTORE(THREE_NODES, 2, BackupFaults::restore),
+    WORKER_PROCESSES(THREE_NODES, 3, WorkerProcesses::play),
     HOT_COUNTER(THREE_NODES, 6, FullSize::hotCounter),
     TRIPLE_LOAD(THREE_NODES.withHeapMib(512), 6, Overload::threeTimesCapacity),
     DEAF_CLIENTS(THREE_NODES.withHeapMib(512), 6, Overload::deafClients),

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -35,6 +36,7 @@ final class Trial {
 
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration WARM_UP = Duration.ofSeconds(2);
+    private static final Set<String> SHRINKING = Set.of("delete", "remove", "poll");
     private static final int MIXED_CONNECTIONS = 48;
 
     final Rig rig;
@@ -99,7 +101,9 @@ final class Trial {
     private boolean isRightlyRefused(Exchange call) {
         return rig.hardware().diskMib() > 0
                 && call.result().status() == Status.FULL
-                && Shape.of(call.request().name()) != Shape.TALLY;
+                && Shape.of(call.request().name()) != Shape.TALLY
+                && !call.request().isRead()
+                && !SHRINKING.contains(call.request().method());
     }
 
     /** The load runs until the script finishes it, or ends. */

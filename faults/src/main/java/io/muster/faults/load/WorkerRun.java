@@ -29,6 +29,7 @@ public final class WorkerRun {
     private final Caller caller;
     private volatile CompletableFuture<?> thaw = CompletableFuture.completedFuture(null);
     private volatile boolean killed;
+    private int latestRound = -1;
 
     WorkerRun(Training job, Recorder recorder, int number) {
         this.job = job;
@@ -68,7 +69,12 @@ public final class WorkerRun {
             int round = insist(() -> caller.muster().resume())
                     .map(state -> ByteBuffer.wrap(state).getInt())
                     .orElse(0);
+            if (round <= latestRound) {
+                throw new IllegalStateException("worker " + number + " was SUPERSEDED in round " + latestRound
+                        + ", which no checkpoint covers");
+            }
             while (job.mayBegin(round)) {
+                latestRound = round;
                 play(round++);
                 if (round % ROUNDS_PER_CHECKPOINT == 0) {
                     checkpoint(round);

@@ -18,6 +18,7 @@ import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +135,18 @@ class RuleTest {
             doctored[index] = call(right.sent(), right.answered(), ADD, index + (random.nextBoolean() ? 0 : 2));
             assertThat(broken(doctored)).isNotEmpty();
         }
+    }
+
+    @Test
+    void aCopyThatStandsForNoOneInstantIsCaught() {
+        List<Exchange> record = List.of(call(2, 3, ADD, 1), call(4, 5, Shape.increment("later"), 1));
+        ToLongFunction<String> onlyFirst = name -> name.equals(ADD.name()) ? 1 : 0;
+
+        assertThat(Cut.findBreach(record, 0, 9, onlyFirst)).isEmpty();
+        assertThat(Cut.findBreach(record, 0, 9, name -> 1 - onlyFirst.applyAsLong(name)))
+                .isPresent();
+        assertThat(Cut.findBreach(record, 6, 9, onlyFirst)).isPresent();
+        assertThat(Cut.findBreach(record, 0, 1, onlyFirst)).isPresent();
     }
 
     private static List<Rule> broken(Exchange... record) {
