@@ -180,6 +180,14 @@ public final class Leader {
                 && state.committedMembership().has(state.self);
     }
 
+    /** Backups that still hear a leader who cannot hear them would otherwise wait out a whole timeout more. */
+    void resign() {
+        voterFeeds.stream()
+                .filter(feed -> feed.trusted && feed.fit)
+                .max(Comparator.comparingLong(feed -> feed.matchIndex))
+                .ifPresent(feed -> state.host.send(feed.node, new TakeOver(state.term())));
+    }
+
     void advanceCommit() {
         long agreed = quorum(state.durableIndex(), feed -> feed.trusted ? feed.matchIndex : 0);
         if (agreed >= firstIndex && agreed > state.commit()) {

@@ -151,6 +151,7 @@ public final class Replica {
 
     public void tick() {
         if (leader != null && !leader.tick()) {
+            leader.resign();
             loseLeader(state.self);
         } else if (follower != null && follower.silentMillis() >= state.timing.electionMillis()) {
             loseLeader(follower.leader);

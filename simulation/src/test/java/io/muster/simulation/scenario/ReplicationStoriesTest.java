@@ -22,6 +22,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationStoriesTest extends Story {
     @Test
+    void aPrimaryThatCannotHearHandsOverAsItGivesUp() {
+        add(1);
+        network.drop(packet -> packet.to().equals(a));
+        within(2 * SECOND, () -> replicaOn(a).primary() != a.id());
+        within(
+                100 * MILLISECOND,
+                () -> replicaOn(b).primary() == b.id() || replicaOn(c).primary() == c.id());
+    }
+
+    @Test
     void r1_aPrimaryThatWasPausedAnswersNoReadFromItsOldState() {
         SimulatedClient reader = clientOnlyOf(a);
         assertReturns(reader.call(GET), 0);
