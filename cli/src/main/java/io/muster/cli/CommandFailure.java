@@ -29,6 +29,12 @@ public final class CommandFailure extends RuntimeException {
         return new CommandFailure(WRONG_USAGE, message);
     }
 
+    public static void requireUsage(boolean holds, String otherwise) {
+        if (!holds) {
+            throw wrongUsage(otherwise);
+        }
+    }
+
     /** The outcome is unknown. */
     public static CommandFailure noAnswer(String message) {
         return new CommandFailure(NO_ANSWER, message);

@@ -1,5 +1,7 @@
 package io.muster.cli;
 
+import static io.muster.cli.CommandFailure.requireUsage;
+
 import io.muster.replication.Timing;
 import io.muster.server.Server;
 import io.muster.server.ServerSettings;
@@ -138,21 +140,21 @@ final class NodeCommand implements Runnable {
             throw CommandFailure.wrongUsage("a node needs --data DIR");
         }
         InetAddress host = listen.resolve().getAddress();
-        require(
+        requireUsage(
                 advertise != null || host == null || !host.isAnyLocalAddress(),
                 "listening on " + listen + " needs --advertise");
-        require(
+        requireUsage(
                 credentials != null || insecure || host == null || host.isLoopbackAddress(),
                 "listening on " + listen + " needs --node-credentials from `muster secure`, or else --insecure");
-        require(credentials == null || !insecure, "give either --node-credentials or --insecure");
-        require(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
-        require(
+        requireUsage(credentials == null || !insecure, "give either --node-credentials or --insecure");
+        requireUsage(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
+        requireUsage(
                 electionTimeout.toMillis() >= 100 && electionTimeout.compareTo(repairAfter) <= 0,
                 "--election-timeout must be 100ms or more, and no more than --repair-after");
-        require(
+        requireUsage(
                 Stream.of(zone, machine).allMatch(label -> label == null || label.length() <= MAX_LABEL_LENGTH),
                 "--zone and --machine may have " + MAX_LABEL_LENGTH + " characters");
-        require(
+        requireUsage(
                 Stream.of(respPort, httpPort).allMatch(port -> port == null || (port > 0 && port <= Address.MAX_PORT)),
                 "a port must be from 1 to " + Address.MAX_PORT);
         Whereabouts whereabouts =
@@ -165,13 +167,8 @@ final class NodeCommand implements Runnable {
     private Threads threads() {
         Threads usual = Threads.forCores(Runtime.getRuntime().availableProcessors());
         int count = Objects.requireNonNullElse(relayThreads, usual.relayThreads());
-        require(count >= 0 && count <= MAX_RELAY_THREADS, "--relay-threads must be from 0 to " + MAX_RELAY_THREADS);
+        requireUsage(
+                count >= 0 && count <= MAX_RELAY_THREADS, "--relay-threads must be from 0 to " + MAX_RELAY_THREADS);
         return new Threads(count, Objects.requireNonNullElse(relayOnNodeThread, usual.relayOnNodeThread()));
-    }
-
-    private static void require(boolean condition, String otherwise) {
-        if (!condition) {
-            throw CommandFailure.wrongUsage(otherwise);
-        }
     }
 }

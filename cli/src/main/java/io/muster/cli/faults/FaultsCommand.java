@@ -1,5 +1,7 @@
 package io.muster.cli.faults;
 
+import static io.muster.cli.CommandFailure.requireUsage;
+
 import io.muster.cli.ClusterOptions;
 import io.muster.cli.CommandFailure;
 import io.muster.cli.Json;
@@ -89,18 +91,19 @@ public final class FaultsCommand implements Callable<Integer> {
     }
 
     private List<Report> runScenarios() throws IOException, InterruptedException {
-        require(!isGiven("--cluster", "--rate", "--workers"), "--cluster, --rate and --workers go with --seconds");
-        require(port == null || (port > 0 && port < Address.MAX_PORT - 2000), "--port must leave 2,000 ports above it");
+        requireUsage(!isGiven("--cluster", "--rate", "--workers"), "--cluster, --rate and --workers go with --seconds");
+        requireUsage(
+                port == null || (port > 0 && port < Address.MAX_PORT - 2000), "--port must leave 2,000 ports above it");
         Set<Scenario> usual = shortForm ? Scenario.shortForm() : EnumSet.allOf(Scenario.class);
         return new Suite(shortForm ? Size.SHORT : Size.FULL, seed, port)
                 .run(only.isEmpty() ? usual : EnumSet.copyOf(only), this::show);
     }
 
     private Report observe(int length) throws InterruptedException {
-        require(!isGiven("--short", "--only", "--port"), "--short, --only and --port do not go with --seconds");
-        require(length > 0 && rate > 0, "--seconds and --rate must be positive");
-        require(workers > 0 && workers <= MOST_CONNECTIONS, "--workers must be from 1 to " + MOST_CONNECTIONS);
-        require((long) length * rate <= MOST_CALLS, "a record can hold " + MOST_CALLS + " calls");
+        requireUsage(!isGiven("--short", "--only", "--port"), "--short, --only and --port do not go with --seconds");
+        requireUsage(length > 0 && rate > 0, "--seconds and --rate must be positive");
+        requireUsage(workers > 0 && workers <= MOST_CONNECTIONS, "--workers must be from 1 to " + MOST_CONNECTIONS);
+        requireUsage((long) length * rate <= MOST_CALLS, "a record can hold " + MOST_CALLS + " calls");
         Report report = Observation.run(cluster::client, Duration.ofSeconds(length), workers, rate, seed);
         show(report);
         return report;
@@ -115,11 +118,5 @@ public final class FaultsCommand implements Callable<Integer> {
     private boolean isGiven(String... options) {
         var parsed = Objects.requireNonNull(spec).commandLine().getParseResult();
         return List.of(options).stream().anyMatch(parsed::hasMatchedOption);
-    }
-
-    private static void require(boolean condition, String otherwise) {
-        if (!condition) {
-            throw CommandFailure.wrongUsage(otherwise);
-        }
     }
 }
