@@ -8,7 +8,7 @@ final class CatchUp {
     /** By this long after its first peer, a node has heard from the primaries. */
     private static final long NOTICE_MILLIS = 500;
 
-    private static final long SETTLE_MILLIS = 2000;
+    private static final long LONGEST_SETTLE_MILLIS = 2000;
     private static final long LONGEST_MILLIS = 30_000;
 
     private long beganAt;
@@ -23,7 +23,9 @@ final class CatchUp {
         }
         if (behind && now < endsAt) {
             fellBehind = true;
-            endsAt = Math.min(now + SETTLE_MILLIS, beganAt + LONGEST_MILLIS);
+            // A long catch-up has lulls that look like its end. A short one should not keep the node out for long.
+            long settleMillis = Math.min(NOTICE_MILLIS + 2 * (now - beganAt), LONGEST_SETTLE_MILLIS);
+            endsAt = Math.min(now + settleMillis, beganAt + LONGEST_MILLIS);
         }
         return fellBehind && now < endsAt;
     }
