@@ -214,7 +214,8 @@ public final class Group {
             Entry entry = replica.log().entryAt(++appliedIndex);
             bytes += entry.bytes().length;
             switch (entry.kind()) {
-                case Commands.CALLS -> applyCalls(entry.body());
+                case Commands.CALLS -> applyCalls(entry.body(), false);
+                case Commands.FOLDED_CALLS -> applyCalls(entry.body(), true);
                 case Commands.SPLIT -> applySplit(entry.body().natural());
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
@@ -282,12 +283,16 @@ public final class Group {
         }
     }
 
-    private void applyCalls(ByteReader in) {
+    private void applyCalls(ByteReader in, boolean folded) {
         GroupState current = state();
         Replies replies = primary == null ? Replies.NONE : services.replies();
         current.advance(in.varint(), in.varint(), replies);
         boolean full = in.bool();
-        int count = groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
+        int foldBytes = folded ? in.i32() : 0;
+        int count = folded
+                ? current.applyFolds(new ByteReader(in.array(), in.skip(foldBytes), foldBytes), full, replies)
+                : 0;
+        count += groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
         callsServed += primary == null ? 0 : count;
     }
 

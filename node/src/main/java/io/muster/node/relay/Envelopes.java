@@ -96,6 +96,10 @@ public final class Envelopes {
         return tag;
     }
 
+    public int callOffset() {
+        return callOffset;
+    }
+
     public CallView call() {
         return parseInto(call);
     }
