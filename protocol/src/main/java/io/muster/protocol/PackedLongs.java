@@ -8,12 +8,10 @@ import java.nio.ByteOrder;
  * unsigned; 2, 4 and 8 are signed. One width for the whole vector keeps packing and merging free of branches.
  */
 public final class PackedLongs {
-    private static final boolean UNPACKED = Boolean.getBoolean("muster.trial.unpacked");
-
     private PackedLongs() {}
 
     public static void write(ByteWriter out, long[] values) {
-        int width = UNPACKED ? Long.BYTES : widthOf(values);
+        int width = widthOf(values);
         out.varint(values.length).u8(width);
         int at = out.reserve(Math.multiplyExact(values.length, width));
         byte[] bytes = out.array();

@@ -2,14 +2,11 @@ package io.muster.state;
 
 import static io.muster.protocol.Invariants.invariant;
 
-import io.muster.objects.Results;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +21,6 @@ final class Group implements GroupState {
     /** A client is kept until cluster time has passed its stamp. A restart of every node can set that time back. */
     private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
 
-    private static final byte[] UNFOLD = Status.LATER.result("this merge must be sent on its own");
-
-    private final FoldMembers members = new FoldMembers();
     private final int start;
     private int end;
     private final Types types;
@@ -75,59 +69,6 @@ final class Group implements GroupState {
         } else {
             replies.send(origin, tag, Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
         }
-    }
-
-    @Override
-    public int applyFolds(ByteReader folds, boolean full, Replies replies) {
-        int count = 0;
-        while (folds.hasMore()) {
-            members.open(folds);
-            long key = admit(members.total, 0, 0, Replies.NONE);
-            Namespace space = key == ANSWERED ? null : namespaces.change(members.total.namespace());
-            boolean merged = space != null
-                    && !host.budget.isSpent()
-                    && areAllNew(space)
-                    && dispatcher.apply(space, members.total, key, full, replies)
-                    && host.result()[0] == Status.OK.code();
-            for (members.rewind(); members.next(); count++) {
-                if (space != null && merged) {
-                    recordMember(space, key, replies);
-                } else {
-                    replies.send(members.origin, members.tag, UNFOLD);
-                }
-            }
-        }
-        return count;
-    }
-
-    private boolean areAllNew(Namespace space) {
-        LongSet seen = new LongOpenHashSet();
-        while (members.next()) {
-            CallView call = members.call;
-            long client = Hashes.of(
-                    call.bytes(), call.client().offset(), call.client().length());
-            if (!seen.add(Hashes.chain(client, call.sequence()))
-                    || call.stamp() - clocks.clusterTime > MOST_MILLIS_AHEAD
-                    || answerKnown(space.clients.find(call), call, members.fingerprint, 0, 0, Replies.NONE)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private void recordMember(Namespace space, long key, Replies replies) {
-        CallView call = members.call;
-        Client client = space.clients.find(call);
-        if (client == null) {
-            client = space.clients.create(call);
-        } else {
-            space.clients.heardFrom(client, call);
-        }
-        host.complete(Results.NULL);
-        record.sequence = call.sequence();
-        record.fingerprint = members.fingerprint;
-        record.slot = Slots.ofKey(key);
-        finish(space, client, call, members.origin, members.tag, replies);
     }
 
     @Override
@@ -289,7 +230,7 @@ final class Group implements GroupState {
         }
     }
 
-    static long fingerprint(CallView call) {
+    private static long fingerprint(CallView call) {
         return Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
     }
 

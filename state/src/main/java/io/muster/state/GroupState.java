@@ -35,11 +35,6 @@ public interface GroupState {
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
     void apply(CallView call, int origin, long tag, boolean full, Replies replies);
 
-    /** Applies what {@link Folds} wrote: each fold whole, or else its members are told to come again, singly. */
-    default int applyFolds(ByteReader folds, boolean full, Replies replies) {
-        throw new UnsupportedOperationException("this state cannot apply folds");
-    }
-
     /** A hint that the first {@code count} of these calls come next. It changes nothing. */
     default void prefetch(CallView[] calls, int count) {}
 

@@ -18,21 +18,14 @@ final class Commands {
     /** How calls of deployed types ended, as the primary ran them. */
     static final int ROUNDS = CALLS + 3;
 
-    /** As {@link #CALLS}, with a section of folds before the envelopes. */
-    static final int FOLDED_CALLS = CALLS + 4;
-
     private Commands() {}
 
-    static byte[] calls(
-            long elapsedMillis, long clusterTime, boolean full, ByteWriter folds, byte[] envelopes, int from, int to) {
-        ByteWriter header = new ByteWriter(32 + folds.size())
-                .u8(folds.isEmpty() ? CALLS : FOLDED_CALLS)
+    static byte[] calls(long elapsedMillis, long clusterTime, boolean full, byte[] envelopes, int from, int to) {
+        ByteWriter header = new ByteWriter(32)
+                .u8(CALLS)
                 .varint(elapsedMillis)
                 .varint(clusterTime)
                 .bool(full);
-        if (!folds.isEmpty()) {
-            header.i32(folds.size()).raw(folds.array(), 0, folds.size());
-        }
         byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
         System.arraycopy(envelopes, from, command, header.size(), to - from);
         return command;

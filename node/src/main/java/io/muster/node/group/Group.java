@@ -214,8 +214,7 @@ public final class Group {
             Entry entry = replica.log().entryAt(++appliedIndex);
             bytes += entry.bytes().length;
             switch (entry.kind()) {
-                case Commands.CALLS -> applyCalls(entry.body(), false);
-                case Commands.FOLDED_CALLS -> applyCalls(entry.body(), true);
+                case Commands.CALLS -> applyCalls(entry.body());
                 case Commands.SPLIT -> applySplit(entry.body().natural());
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
@@ -283,16 +282,12 @@ public final class Group {
         }
     }
 
-    private void applyCalls(ByteReader in, boolean folded) {
+    private void applyCalls(ByteReader in) {
         GroupState current = state();
         Replies replies = primary == null ? Replies.NONE : services.replies();
         current.advance(in.varint(), in.varint(), replies);
         boolean full = in.bool();
-        int foldBytes = folded ? in.i32() : 0;
-        int count = folded
-                ? current.applyFolds(new ByteReader(in.array(), in.skip(foldBytes), foldBytes), full, replies)
-                : 0;
-        count += groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
+        int count = groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
         callsServed += primary == null ? 0 : count;
     }
 

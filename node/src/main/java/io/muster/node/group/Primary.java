@@ -5,7 +5,6 @@ import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
-import io.muster.state.Folds;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -16,8 +15,6 @@ import java.util.Deque;
 /** A group's front door for one term: gathers calls into log entries, and holds reads until they are confirmed. */
 final class Primary {
     private static final byte[] BUSY = Status.LATER.result("the group has too many calls under way");
-    private static final boolean FOLDING = Boolean.getBoolean("muster.trial.fold");
-
     /** An entry is applied in one go, so a batch is cut into entries that take a fraction of a millisecond each. */
     static final int ENTRY_BYTES = 16 << 10;
 
@@ -41,8 +38,6 @@ final class Primary {
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
-    private final Folds folds = new Folds();
-    private final ByteWriter folded = new ByteWriter();
     private final Deque<Reads> reads = new ArrayDeque<>();
     private long readBytes;
     private long lastProposalAt;
@@ -62,7 +57,7 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || !folds.isEmpty() || !reads.isEmpty();
+        return !gathered.isEmpty() || !reads.isEmpty();
     }
 
     /** The bytes are kept, and must not change. */
@@ -71,13 +66,6 @@ final class Primary {
         if (kind.isRead() && !busy) {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
-        } else if (FOLDING && kind == Envelopes.Kind.WRITES && !busy) {
-            envelopes.wrap(bytes, offset, length);
-            while (envelopes.next()) {
-                if (!folds.offer(envelopes.call(), envelopes.callOffset(), envelopes.origin(), envelopes.tag())) {
-                    envelopes.copyTo(gathered);
-                }
-            }
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             gathered.raw(bytes, offset, length);
         } else {
@@ -86,7 +74,7 @@ final class Primary {
         if (gathered.size() - (cuts.isEmpty() ? 0 : cuts.topInt()) >= ENTRY_BYTES) {
             cuts.add(gathered.size());
         }
-        if (gathered.size() + folds.loggedBytes() >= BATCH_BYTES && leader.acceptsProposals()) {
+        if (gathered.size() >= BATCH_BYTES && leader.acceptsProposals()) {
             proposeGathered();
         }
     }
@@ -95,9 +83,7 @@ final class Primary {
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
             batchEnds.dequeueLong();
         }
-        if (!(gathered.isEmpty() && folds.isEmpty())
-                && leader.acceptsProposals()
-                && batchEnds.size() < BATCHES_IN_FLIGHT) {
+        if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
             proposeGathered();
         }
     }
@@ -158,31 +144,19 @@ final class Primary {
 
     private boolean isOverloaded() {
         long limit = services.settings().queuedBytes();
-        return gathered.size()
-                                + folds.heldBytes()
-                                + readBytes
-                                + group.replica.log().bytesAfter(group.appliedIndex())
-                        > limit
+        return gathered.size() + readBytes + group.replica.log().bytesAfter(group.appliedIndex()) > limit
                 || services.store().unsyncedBytes() > 4 * limit;
     }
 
     private void proposeGathered() {
         NodeClock clock = services.clock();
         boolean full = services.condition().isFull() || leader.isAnyBackupFull();
-        folds.drain(folded, gathered);
         if (cuts.isEmpty() || cuts.topInt() < gathered.size()) {
             cuts.add(gathered.size());
         }
         for (int i = 0, from = 0; i < cuts.size(); from = cuts.getInt(i++)) {
             leader.propose(Commands.calls(
-                    clock.now() - lastProposalAt,
-                    clock.clusterTime(),
-                    full,
-                    folded,
-                    gathered.array(),
-                    from,
-                    cuts.getInt(i)));
-            folded.clear();
+                    clock.now() - lastProposalAt, clock.clusterTime(), full, gathered.array(), from, cuts.getInt(i)));
             lastProposalAt = clock.now();
         }
         batchEnds.enqueue(group.replica.log().lastIndex());

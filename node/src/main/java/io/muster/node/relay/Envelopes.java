@@ -96,10 +96,6 @@ public final class Envelopes {
         return tag;
     }
 
-    public int callOffset() {
-        return callOffset;
-    }
-
     public CallView call() {
         return parseInto(call);
     }
