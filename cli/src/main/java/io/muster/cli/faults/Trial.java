@@ -21,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -36,7 +35,6 @@ final class Trial {
 
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration WARM_UP = Duration.ofSeconds(2);
-    private static final Set<String> SHRINKING = Set.of("delete", "remove", "poll");
     private static final int MIXED_CONNECTIONS = 48;
 
     final Rig rig;
@@ -103,7 +101,7 @@ final class Trial {
                 && call.result().status() == Status.FULL
                 && Shape.of(call.request().name()) != Shape.TALLY
                 && !call.request().isRead()
-                && !SHRINKING.contains(call.request().method());
+                && !call.request().method().equals("delete");
     }
 
     /** The load runs until the script finishes it, or ends. */
