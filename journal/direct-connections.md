@@ -1,0 +1,59 @@
+# Direct connections
+
+## The problem
+
+A client holds one connection, and its node relays each call to the group's primary. On three nodes, two calls in three
+take that extra hop, with their bytes. A client that sent each call straight to its primary would save the hop, but would
+need more connections. The first version chose relaying without measuring the other side.
+
+## The trial
+
+Commit `7b2cf06`, reverted by the next. With `-Dmuster.trial.direct=true`, `muster bench` asks the nodes who leads each
+group, gives every worker a client for each node, and picks one by the object's name. Calls keep their identities and
+every answer is checked. A named worker has three names, so it makes three checkpoints in 20 rounds instead of one.
+
+It flatters direct connections in that the map is fetched once, for the whole process. It is unfair to them in that a
+worker has three whole clients, and that a call still passes through a relay thread on the primary's own node.
+
+## Figures
+
+Three nodes of 2 cores and the load on 6, all on one 32-core machine whose other work shared those cores (load average
+45 to 170). 6,000 workers; 4 s measured after 3 s of warm-up (6 s for 4 KiB). The sides ran alternately, and runs are
+listed in order; the first of each met the heaviest load. CPU is in µs per call, without the JIT compiler, and for the
+nodes it is the sum of all three. The base was `1c1f2f9`. No run had a failed call or a wrong answer, and the primaries
+were the same after each direct run as before it.
+
+| Workload | Measure | Relayed | Direct |
+|---|---|---|---|
+| `round`, 4 KiB | median round, ms | 525, 327, 328, 304, 305 | 1,057, 323, 326, 378, 345 |
+| | nodes' CPU | 56, 42, 45, 44, 43 | 88, 46, 47, 52, 49 |
+| | of that, node threads | 29, 21, 24, 22, 23 | 45, 24, 24, 27, 25 |
+| | of that, relays | 18, 13, 14, 13, 13 | 26, 14, 16, 16, 16 |
+| | load's CPU | 33, 31, 34, 36, 30 | 58, 39, 45, 47, 46 |
+| `round`, 64 KiB | median round, ms | 2,122, 1,306, 1,212, 1,328, 1,697 | 2,666, 1,098, 1,445, 1,608, 1,604 |
+| | nodes' CPU | 257, 165, 232, 241, 234 | 191, 135, 188, 190, 211 |
+| | of that, node threads | 92, 76, 88, 95, 79 | 80, 51, 71, 76, 79 |
+| | of that, relays | 48, 30, 41, 42, 37 | 40, 24, 33, 34, 38 |
+| | load's CPU | 128, 101, 131, 111, 97 | 160, 99, 136, 178, 147 |
+| `mix --rate 60000 --objects 300000` | thousands of calls/s | 37, 60, 61 | 20, 60, 60 |
+| | p50, ms | 3,103, 2.4, 206 | 4,522, 2.1, 2.4 |
+| | p99, ms | 3,553, 37, 551 | 6,091, 51, 103 |
+| | nodes' CPU | 76, 64, 52 | 126, 66, 67 |
+| | load's CPU | 48, 45, 40 | 60, 52, 58 |
+| `churn --rate 500` | p50, ms | 1.4, 1.2, 1.4 | 2.0, 1.1, 1.0 |
+| | p99, ms | 7, 4, 8 | 12, 5, 4 |
+| | nodes' CPU | 242, 282, 240 | 235, 259, 287 |
+| | load's CPU | 120, 143, 145 | 149, 137, 151 |
+
+A 64 KiB run holds only two or three rounds, so its figures are rough. The `mix` runs with a p50 above 100 ms had fallen
+behind their rate, and tell more of the machine than of either side.
+
+## The choice
+
+Relaying stays. With 4 KiB histograms, direct connections cost the nodes a tenth more CPU and the clients two fifths more,
+and the round was no shorter. With 64 KiB they saved the nodes a fifth, but the clients paid a third more and the round
+was again no shorter. [Folding](folding.md) saves the nodes half there, with no more connections. Direct connections also
+tripled the sockets, and every client would have to follow the map and failovers.
+
+Not measured: a blend that sends only large calls directly, more than three nodes, and a real network, where the extra hop
+costs more than on loopback.
