@@ -20,7 +20,7 @@ worker has three whole clients, and that a call still passes through a relay thr
 Three nodes of 2 cores and the load on 6, all on one 32-core machine whose other work shared those cores (load average
 45 to 170). 6,000 workers; 4 s measured after 3 s of warm-up (6 s for 4 KiB). The sides ran alternately, and runs are
 listed in order; the first of each met the heaviest load. CPU is in µs per call, without the JIT compiler, and for the
-nodes it is the sum of all three. The base was `1c1f2f9`. No run had a failed call or a wrong answer, and the primaries
+nodes it is the sum of all three. The base was `385c972`. No run had a failed call or a wrong answer, and the primaries
 were the same after each direct run as before it.
 
 | Workload | Measure | Relayed | Direct |

@@ -6,7 +6,7 @@ not been through the simulator or the fault suite.
 ## The problem
 
 Every merge is logged as it came, sent to two backups, written three times and added three times. In a round, 6,000
-workers make 12,000 merges into 256 maps, most of them into a few. With 64 KiB histograms the nodes write about 10 KB of
+workers make 12,000 merges into 256 maps, which are drawn by Zipf. With 64 KiB histograms the nodes write about 10 KB of
 log for each call, and spend five times the CPU that they do with 4 KiB.
 
 ## The options
