@@ -47,6 +47,7 @@ The last two are still missed at that many seeds.
 | 112466 | A sole voter led before its term was durable, lost power, and led the same term again. Its learner's log diverged. | A replica's own vote counts once it is durable. |
 | 120470 | On slow disks, elections were given up before their votes had left, so hand-overs kept failing. | Time an election from when the vote is durable. |
 | 118845 | A newcomer that restarted before hearing of its promotion stayed marked as lost. One real loss then stopped the directory for good. | A snapshot that does not list it as a voter clears the mark. |
+| 1004793 | On slow disks, a primary heard of its successor's term before its request for a vote, stood against it and won. Hand-overs failed for minutes. | A primary that is handing over waits a whole timeout before it stands. |
 | The M3 story | A client that stayed connected while every node it knew was replaced could never reconnect. | A node that starts to drain moves its clients on, and their next welcome lists the new nodes. |
 
 Three failures were the simulator's own: a worker frozen after the last thaw (1408, 14069), and a founder that lost

@@ -58,6 +58,11 @@ final class Election {
                 state.host.now() + FIRST_RETRY_MILLIS + state.host.random().nextLong(FIRST_RETRY_MILLIS);
     }
 
+    /** The successor's term is heard of before its request for a vote, which waits for its disk. */
+    void awaitSuccessor() {
+        nextAttemptAt = state.host.now() + state.timing.electionMillis();
+    }
+
     /** Called while there is no leader. */
     void standIfDue() {
         if (!isVoteDurable()) {

@@ -326,9 +326,12 @@ public final class Replica {
     }
 
     private void loseLeader(int former) {
+        boolean handingOver = leader != null && !leader.acceptsProposals();
         leader = null;
         follower = null;
-        if (former == NOBODY) {
+        if (former == NOBODY && handingOver) {
+            election.awaitSuccessor();
+        } else if (former == NOBODY) {
             election.awaitCandidate();
         } else {
             election.standSoon(former);

@@ -66,6 +66,16 @@ class ReplicaTest {
     }
 
     @Test
+    void aLeaderDoesNotStandAgainstItsSuccessorWhoseDiskIsSlow() {
+        b.diskLags = true;
+        a.replica.leader().handOver(b.id);
+        group.run(300);
+        b.diskLags = false;
+        group.run(50);
+        assertThat(group.leaders()).containsExactly(b);
+    }
+
+    @Test
     void aClosedLinkStartsAnElectionWithoutWaitingForSilence() {
         a.stop();
         b.replica.onLinkClosed(a.id);
