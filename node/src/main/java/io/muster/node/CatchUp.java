@@ -14,6 +14,7 @@ final class CatchUp {
     private long beganAt;
     private long endsAt;
     private boolean fellBehind;
+    private boolean stillBehind;
 
     /** Called on every tick while the node serves. */
     boolean goesOn(boolean behind, long now) {
@@ -21,7 +22,9 @@ final class CatchUp {
             beganAt = now;
             endsAt = now + NOTICE_MILLIS;
         }
-        if (behind && now < endsAt) {
+        // One long turn can outlast the settling time, and shows nothing about having caught up.
+        stillBehind = behind && (stillBehind || now < endsAt);
+        if (stillBehind) {
             fellBehind = true;
             // A long catch-up has lulls that look like its end. A short one should not keep the node out for long.
             long settleMillis = Math.min(NOTICE_MILLIS + 2 * (now - beganAt), LONGEST_SETTLE_MILLIS);
