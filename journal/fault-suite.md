@@ -47,5 +47,72 @@ All times here are from a 32-core machine whose load average was 50-240 from oth
   the report gives the rates offered and served (8,840 and 1,669 a second in one run).
 - `full-disk` took `FULL` for a failure. While any replica is full, growth is rightly refused.
 - `damaged-disk` failed once, in the first run, while starting a node took up to 8 s. The report was lost to a bug in
-  the runner, so the check that failed is unknown. The script had run to its end, and the cluster was healthy. It has not
-  failed again. Reports are now kept with the logs.
+  the runner, so the check that failed is unknown. The script had run to its end, and the cluster was healthy. Reports are
+  now kept with the logs, and the likely cause is below.
+
+## The lost failure of `damaged-disk`
+
+The script keeps the cluster from serving, on purpose, while it starts two nodes, runs `status` and starts the third.
+The load's calls have 90 s. On a starved machine the script's own outage and the backlog after it take longer than that.
+
+| Cores for the nodes and the recorder | Runs | Worst wait | Result |
+|---|---|---|---|
+| 16, shared | 6 | 9-12 s | passed |
+| 1, where a node takes about 8 s to start, as in the lost run | 4 | 58-91 s | passed |
+| 1, with three busy loops | 1 | 133 s | only "no call fails" failed, by deadline; the outages were 80 and 78 s |
+
+That last run ended as the lost one did, healthy and with its script complete, and had no wrong answer. It is a likely
+cause and not a proven one: `status` could then also time out in a cold JVM, which would have looked the same. The
+deadline stays. `damaged-files` now aims at nine kinds of place, and passed twice.
+
+## A second look at corrected tests
+
+| Change | As strict as before? | Mended |
+|---|---|---|
+| `workers`: an overtaken run resumes | No. A wrong `SUPERSEDED` used to hang the job, and was now retried. | The run must resume from a checkpoint beyond the round it was in. |
+| `full-disk` accepts `FULL` | No. It accepted it for reads and deletes too, and at any time. | Not for those, nor before the disk fills or after it has room. |
+| `triple-load` on one core | A harder load, but for 6 s in place of 10, and it could still pass with no overload. | 10 s, and some call must have gone unserved. |
+| Short form: quick compiler | Yes. No check changed. | |
+| Short form: only the rebooted old disk | No. The mark's path was left to the full suite. | Both run again. |
+| Seeds 1408 and 14069: a late thaw | Yes. The worker still runs after the drop, and is judged. | |
+| Seed 127577: a founding is finished | Yes. A node that has once run is never founded again. | |
+| Host-name tests with their own TLS context | No. Nothing showed that credentials refuse a trusted certificate with another name. | Tested in Java and Python. |
+| Own types' memory limit of 64 MiB | Yes, the test is unchanged. But one array could now pass the limit unseen. | It is checked as the call ends. |
+
+The mend to `full-disk` at first also forbade `FULL` for `poll` and `remove`, and failed: on an absent object they create
+it, which is growth. Nobody but their author has checked these mends.
+
+## The newer features
+
+| Promise | Already tested | Added |
+|---|---|---|
+| Own types: exactly once, and lasting waits | One failover and restart | `own-type`; a blocking type in 30% of the simulator's seeds |
+| A backup is one instant; an interrupted restore can be rerun | Without node faults | `backup`, `restore`; abandoned pauses in 15% of seeds |
+| The Redis port's limits | Protocol errors | `redis-limits` |
+| No Redis command without a token | One wrong `AUTH` | `HELLO`, transactions, `MUSTER.CALL`, and a worker's token on an operator's call |
+| A named worker may be killed, frozen or run twice | Threads; Python processes killed | `worker-processes` |
+
+None found a wrong answer, nor did 10,800 seeds. `redis-limits` found lost replies. Netty 4.2.21 takes a socket that waits for
+nothing out of epoll, and fails when it waits again. So a client that had closed its sending half lost the replies to a
+1 MB pipeline in 16 tries of 20, and large replies ended at 4 MB. No longer asking to read cured only the first, so
+`SteadyEpoll` keeps such sockets in the set. The scenario's own pattern for an oversized transaction was wrong, and now
+demands the error that says it ran.
+
+Still untested under faults: frozen Python workers, renewing certificates, and the time left of a TTL after a restore.
+
+## Waits in partitions
+
+Worst waits in five runs on 16 shared cores, of which the first came before the change below:
+
+| Cut | ms |
+|---|---|
+| The primary from everyone | 555-668 |
+| It hears its peers but cannot reach them | 516-1,014 |
+| It reaches its peers but cannot hear them | 1,517-1,562 |
+| Between two nodes, one way or both (four runs) | 583-692 |
+
+A deaf primary gave up after 1 s, and its backups, which had heard it until then, waited 500 ms more. It now tells one
+of them to stand as it gives up. The new primary comes after 1.0 s on real nodes, and in the simulator the worst wait
+fell from 1,477 to 995 ms. On real nodes the worst wait did not fall. The simulator shows a likely reason: healthy relays
+that get no answer tell their clients to move on, and some move to the deaf node and wait again. Having that node send
+its clients away as it gives up gained nothing, and was dropped. So this case still misses 1 s.
