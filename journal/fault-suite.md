@@ -57,7 +57,7 @@ The load's calls have 90 s. On a starved machine the script's own outage and the
 
 | Cores for the nodes and the recorder | Runs | Worst wait | Result |
 |---|---|---|---|
-| 16, shared | 6 | 9-12 s | passed |
+| 16, shared | 7 | 9-12 s | passed |
 | 1, where a node takes about 8 s to start, as in the lost run | 4 | 58-91 s | passed |
 | 1, with three busy loops | 1 | 133 s | only "no call fails" failed, by deadline; the outages were 80 and 78 s |
 
