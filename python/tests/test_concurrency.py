@@ -1,7 +1,7 @@
 import asyncio
-import contextlib
 import json
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -50,12 +50,11 @@ def test_a_wait_limit_withdraws_but_a_deadline_leaves_the_arrival_to_resume(clie
     assert barrier.wait() == 0
 
 
-@contextlib.contextmanager
-def interrupted_after(seconds):
+def interrupt_after(seconds, action):
     previous = signal.signal(signal.SIGALRM, signal.default_int_handler)
     try:
-        signal.setitimer(signal.ITIMER_REAL, seconds)
-        yield
+        signal.setitimer(signal.ITIMER_REAL, seconds, 5)  # Again, as one that lands in a finalizer is swallowed.
+        action()
     except KeyboardInterrupt:
         return
     finally:
@@ -65,8 +64,7 @@ def interrupted_after(seconds):
 
 def test_an_interrupted_wait_is_resumed(client):
     client.ready()
-    with interrupted_after(0.1):
-        client.queue("q").take()
+    interrupt_after(0.1, client.queue("q").take)
     client.queue("q").put("item")
     assert client.queue("q").take(limit=5) == "item"
 
@@ -74,12 +72,28 @@ def test_an_interrupted_wait_is_resumed(client):
 def test_interrupts_at_any_moment_double_nothing(client):
     counter = client.counter("c")
     results, begun = [], 0
+
+    def keep_adding():
+        nonlocal begun
+        while True:
+            begun += 1
+            results.append(counter.add())
+
     for attempt in range(300):
-        with interrupted_after(0.001 + attempt * 7e-6):
-            while True:
-                begun += 1
-                results.append(counter.add())
+        interrupt_after(0.001 + attempt * 7e-6, keep_adding)
     assert len(set(results)) == len(results) <= counter.add() - 1 <= begun
+
+
+def test_an_interrupt_as_a_call_ends_leaves_the_client_usable(client):
+    def interrupt_on_leaving(frame, event, _):
+        if event == "call" and frame.f_code.co_name == "_leave":
+            raise KeyboardInterrupt
+
+    client.ready()
+    sys.setprofile(interrupt_on_leaving)
+    with pytest.raises(KeyboardInterrupt):
+        client.counter("c").add()
+    assert client.counter("c").add() == 2
 
 
 def test_s2_forked_children_share_no_socket_or_id(run):

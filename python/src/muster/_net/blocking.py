@@ -54,12 +54,16 @@ class BlockingDriver(Driver):
             self._turn(self._submit, request)
             while not request.done:
                 self._wait(request)
-        except BaseException:
-            self._turn(self._give_up, request)
-            raise
-        finally:
-            self._threads.discard(thread)
+            # Not in a finally block, where an interrupt would leave the others following a thread that has gone.
             self._leave(request)
+            self._threads.discard(thread)
+        except BaseException:
+            try:
+                self._turn(self._give_up, request)
+            finally:
+                self._leave(request)
+                self._threads.discard(thread)
+            raise
         return request.outcome()
 
     def close(self) -> None:
@@ -150,12 +154,16 @@ class BlockingDriver(Driver):
                 self._alarm[1].send(b"!")
 
     def _leave(self, request: Request[Any] | None) -> None:
+        """May be repeated after an interrupt: a follower that is woken too early sleeps again."""
         with self._lock:
             if self._leader is request:
-                self._leader = next(iter(self._followers), None)
+                successor = next(iter(self._followers), None)
+                if successor is not None and self._followers[successor].locked():
+                    self._followers[successor].release()
+                self._leader = successor
                 self._leader_sleeps_until = -NEVER
-                if self._leader is not None:
-                    self._followers.pop(self._leader).release()
+                if successor is not None:
+                    del self._followers[successor]
                 elif self.engine.refusal is not None and self._alarm is not None:
                     for end in self._alarm:
                         end.close()
