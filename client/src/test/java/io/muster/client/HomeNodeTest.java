@@ -152,6 +152,17 @@ class HomeNodeTest {
     }
 
     @Test
+    void theOnlyNodeIsTriedAgainBesideAHandshakeThatHangs() {
+        Muster.builder().addresses("a:1").build(cluster).latch("done").awaitAsync();
+        cluster.silent.add("a:1");
+        cluster.run(1000);
+        cluster.silent.clear();
+        cluster.run(1000);
+        assertThat(cluster.connections).hasSize(2);
+        assertThat(cluster.next().connection()).isSameAs(cluster.connections.get(1));
+    }
+
+    @Test
     void moveOnMovesAtOnce() {
         Connection home = waitOn(muster);
         home.deliver(NodeFrames.moveOn());

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Home {
     private static final long HEDGE_AFTER = 400 * MILLIS;
+    private static final long SAME_NODE_HEDGE_AFTER = 1500 * MILLIS;
     private static final long ATTEMPT_LIMIT = 10 * SECONDS;
     private static final long STABLE_AFTER = 1 * SECONDS;
 
@@ -251,6 +252,12 @@ final class Home {
         String address = addresses.choose(inUse, now);
         if (address == null && current != null && silence.isAlarmed() && !isAttempting(current.address)) {
             address = current.address; // Perhaps only this connection is dead: a gateway may have dropped it.
+        }
+        if (address == null
+                && current == null
+                && attempts.size() == 1
+                && now >= attempts.get(0).openedAt + SAME_NODE_HEDGE_AFTER) {
+            address = attempts.get(0).address; // The only node may have lost power in mid-handshake, and be back.
         }
         if (address != null) {
             open(address, now);
