@@ -49,6 +49,7 @@ The last two are still missed at that many seeds.
 | 118845 | A newcomer that restarted before hearing of its promotion stayed marked as lost. One real loss then stopped the directory for good. | A snapshot that does not list it as a voter clears the mark. |
 | 1004793 | On slow disks, a primary heard of its successor's term before its request for a vote, stood against it and won. Hand-overs failed for minutes. | A primary that is handing over waits a whole timeout before it stands. |
 | 1067464 | A client that knew one node waited out a handshake that a power cut had left hanging. The node was drained meanwhile, so the client never learned of another. | It tries the same node again after 1.5 s. A client that is away for as long as all its nodes take to leave is still stranded. |
+| 2022724, 2026571, 2041932 | A late copy of an earlier backup's pause stopped a group for 2 s, and the next backup was refused. | A group remembers its last 16 pauses. |
 | The M3 story | A client that stayed connected while every node it knew was replaced could never reconnect. | A node that starts to drain moves its clients on, and their next welcome lists the new nodes. |
 
 Three failures were the simulator's own: a worker frozen after the last thaw (1408, 14069), and a founder that lost

@@ -40,7 +40,7 @@ class SeedsTest {
     @ValueSource(
             longs = {
                 68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517, 112466,
-                118845, 120470, 127577, 1004793, 1067464
+                118845, 120470, 127577, 1004793, 1067464, 2022724, 2026571, 2041932
             })
     void aSeedThatOnceFailedPasses(long seed) {
         assertThat(SeededRun.run(seed, null).violation()).isNull();

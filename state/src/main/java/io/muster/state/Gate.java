@@ -5,7 +5,9 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ final class Gate {
     static final String CLUSTER_TYPE = "$cluster";
 
     private static final long MAX_PAUSE_MILLIS = 2000;
+    private static final int EARLIER_PAUSES_KEPT = 16;
     private static final byte[] PAUSED = Status.LATER.result("a backup is being taken");
     private static final String UNFINISHED =
             "the cluster is being restored; if that was interrupted, run `muster restore` again";
@@ -31,6 +34,9 @@ final class Gate {
         LOADING,
         FINISHED
     }
+
+    /** A pause is not recorded like a call, so a late copy of an earlier one is known by its id. */
+    private final LongArrayList earlierPauseIds = new LongArrayList();
 
     private long pauseId;
     /** In group time, or 0 once the pause is over. */
@@ -82,8 +88,10 @@ final class Gate {
     }
 
     void pause(long id, long now) {
-        if (id != pauseId) {
+        if (id != pauseId && !earlierPauseIds.contains(id)) {
             require(pausedUntil == 0, "another backup is being taken");
+            earlierPauseIds.add(0, pauseId);
+            earlierPauseIds.size(Math.min(earlierPauseIds.size(), EARLIER_PAUSES_KEPT));
             pauseId = id;
             pausedUntil = now + MAX_PAUSE_MILLIS;
             resumedInTime = false;
@@ -155,6 +163,7 @@ final class Gate {
     void write(ByteWriter out) {
         out.u8(ImageFormat.GATE).signed(pauseId).varint(pausedUntil).bool(resumedInTime);
         out.text(stage.name()).text(backup).signed(attempt).varint(lastBatch).blob(fragments);
+        PackedLongs.write(out, earlierPauseIds.toLongArray());
     }
 
     static Gate read(ByteReader in) {
@@ -171,6 +180,7 @@ final class Gate {
         gate.attempt = in.signed();
         gate.lastBatch = in.varint();
         gate.fragments = in.blob();
+        gate.earlierPauseIds.addElements(0, PackedLongs.read(in));
         return gate;
     }
 

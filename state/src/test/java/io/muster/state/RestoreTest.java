@@ -6,6 +6,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,17 @@ class RestoreTest {
         range(restarted, "pause", 7);
         assertThat(restarted.call(Caller.named("ada", 1).add("n"))).isEqualTo(1L);
         assertThat(range(restarted, "resume", 7)).isEqualTo(Map.of("end", (long) Slots.COUNT, "held", false));
+    }
+
+    @Test
+    void aLateCopyOfAnEarlierPauseStopsNothing() {
+        for (int id : List.of(8, 7)) {
+            range(source, "pause", id);
+            range(source, "resume", id);
+        }
+        Replica restarted = source.restored();
+        range(restarted, "pause", 8);
+        assertThat(restarted.call(Caller.named("ada", 1).add("n"))).isEqualTo(1L);
     }
 
     @Test
