@@ -34,7 +34,7 @@ majority, deposed primaries that wake beside a forgetful backup, and chains of a
 | Commit an earlier term's entry by counting | 0 | 0 |
 | Skip a logged split by a snapshot | 0 | 0 |
 
-The last two are still missed at that many seeds.
+That version still missed the last two. `planted-bugs.md` has the later, fuller trial.
 
 ## Bugs in Muster
 
@@ -60,3 +60,14 @@ power during creation and was started as if wiped (127577).
 A seed covers about 11 simulated seconds. 20,000 seeds took 192 s on 12 cores that other work shared. The profile is
 flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults stop. Seeds 200,000 to 229,999 passed
 with every fix above but the last row's.
+
+## The long runs
+
+| Commit | Fresh seeds | Failed |
+|---|---|---|
+| fc9d8d7 | 100,000 from 1,000,000 | 2, both for lack of progress: 1004793 and 1067464 |
+| 818bd7e | 102,000 from 2,000,000 | 3, all the late pause |
+| 4d5c523 | 102,000 from 3,000,000 | 0 |
+
+None of the five was a wrong answer. Each has a fix in the table above and a scripted test, because a seed tells another
+story once the code changes. The last run took under three minutes on six machines of 8 cores.
