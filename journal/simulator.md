@@ -58,8 +58,7 @@ power during creation and was started as if wiped (127577).
 ## Cost
 
 A seed covers about 11 simulated seconds. 20,000 seeds took 192 s on 12 cores that other work shared. The profile is
-flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults stop. Seeds 200,000 to 229,999 passed
-with every fix above but the last row's.
+flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults stop.
 
 ## The long runs
 
