@@ -116,3 +116,48 @@ of them to stand as it gives up. The new primary comes after 1.0 s on real nodes
 fell from 1,477 to 995 ms. On real nodes the worst wait did not fall. The simulator shows a likely reason: healthy relays
 that get no answer tell their clients to move on, and some move to the deaf node and wait again. Having that node send
 its clients away as it gives up gained nothing, and was dropped. So this case still misses 1 s.
+
+## The check after the last fixes
+
+The whole suite ran twice, by someone who wrote none of it, because a fix to backups landed during the first run. The
+32-core machine had a load average of 95-150 at the times it was read, so the waits say little about speed.
+
+| Commit | Seed | Passed | Failed | Skipped | Calls recorded | Wrong answers |
+|---|---|---|---|---|---|---|
+| 818bd7e | 994227831 | 35 | 0 | 0 | 11,662,643 | 0 |
+| 4d5c523 | 13749450 | 34 | 1, `triple-load` | 0 | 11,032,550 | 0 |
+
+`triple-load` stopped after 11 s, when a client failed to connect. Its callers have a deadline of 1 s, which also covers
+connecting, and five sixths of them connect while the others already load three nodes on one core. So the script demands
+a bound on time that is not promised. No node died, and the sums of its 17,851 calls were right. Why that handshake was
+slow was not measured. The scenario was not run again for a pass.
+
+| Worst wait in ms | First run | Second run |
+|---|---|---|
+| `kill`; `pause` | 411; 978 | 1,392; 938 |
+| `hot-counter`: kills; silence | 614; 1,031 | 454; 850 |
+| `partitions` | 1,556 | 4,571 |
+| `rolling-restart` | 489 | 255 |
+| Growing and shrinking: without kills; with | 1,684; 1,602 | 1,639; 2,992 |
+| Overload | 6,512 | 4,890 |
+| Harmed disks, where the script itself stops service | 21,123 | 20,701 |
+
+P1 to P5 are each judged from the record, and so is "did not happen": such a call is left out, so its effect would show
+as a skip or an excess. These are not:
+
+- That P1's copies are on disks. SIGKILL spares the page cache, so only the simulator checks syncs.
+- That a Redis command runs once through a failover (`RedisPortIT`) and needs a token (`SecurityIT`), and that the model
+  is identical (`ForestIT`). No scenario uses TLS or the Python client.
+- That `hot-counter` reaches 40,000 calls a second. Its one pacing thread may fall behind, and the rate is not reported.
+  With 406,492 calls in the first run it fell short.
+
+| Late change to a test | Verdict |
+|---|---|
+| `workers` (3aa7c35) | Strict: a `SUPERSEDED` that no checkpoint covers fails the run. |
+| `full-disk` (3aa7c35, 4ac3f2a) | Matches the promise. It also excuses `FULL` for `poll` and `remove` on objects that exist, which the code serves; a unit test covers that branch, with a counter. |
+| `triple-load` (3aa7c35) | Stricter, though one unserved call counts as overload. Its set-up has the flaw above. |
+| Oversized Redis transaction (3aa7c35) | Strict: the text and the effect are both checked. But the reply's status, `FAILED`, elsewhere means that nothing happened. |
+| TLS names and Redis tokens (3adfb9c) | Stricter. Each refusal stands beside a success. |
+| Quick compiler (de5dacf) | No check changed, and tests that need a small heap still set their own. |
+| Fixed property seeds (84d9533) | The same tries and assertions, but builds no longer explore new cases. |
+| Placement (ee2d26e) | Tighter than the 16 peers before it. For three like zones, 13 is still looser than the first bound of 10. |
