@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -52,14 +54,22 @@ final class Overload {
         long offered = 0;
         for (int step = 0; step < OVERLOAD_STEPS && offered < 2.5 * served; step++) {
             long began = trial.recorder.now();
-            for (int pacer = 0; pacer < PACERS; pacer++) {
-                List<Caller> impatient = Callers.connect(
-                        40,
-                        _ -> trial.recorder.caller(
-                                "impatient", true, client -> client.deadline(Duration.ofSeconds(1))));
+            // Their short deadline is there to shed calls. It covers connecting too, so they connect before the load.
+            List<List<Caller>> crowds = IntStream.range(0, PACERS)
+                    .mapToObj(_ -> Callers.connect(
+                            40,
+                            _ -> trial.recorder.caller(
+                                    "impatient", true, client -> client.deadline(Duration.ofSeconds(1)))))
+                    .toList();
+            for (List<Caller> impatient : crowds) {
                 trial.under(new Paced(impatient, gauge.merges, 3.0 * served / PACERS, trial.dice.split()));
             }
+            CompletableFuture<?> newcomers = CompletableFuture.supplyAsync(
+                    () -> Callers.connect(40 * (PACERS - 1), _ -> trial.recorder.caller("newcomer")),
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
             Thread.sleep(Duration.ofSeconds(OVERLOAD_SECONDS));
+            trial.expect(
+                    OVERLOAD, "new clients connect while the load lasts", newcomers.state() == Future.State.SUCCESS);
             trial.finishLoads();
             List<Exchange> calls = trial.exchangesSince(began);
             offered = calls.size() / OVERLOAD_SECONDS;
