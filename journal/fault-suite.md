@@ -132,6 +132,10 @@ connecting, and five sixths of them connect while the others already load three 
 a bound on time that is not promised. No node died, and the sums of its 17,851 calls were right. Why that handshake was
 slow was not measured. The scenario was not run again for a pass.
 
+Its set-up was then replaced: the impatient callers connect before the load, and 200 more clients must connect while all of
+it lasts. A checker who had not written that found it as strict on every promise, dropping only the one-second bound, and
+ran it once with the failed seed: it passed, at 6,071 calls a second offered against a capacity of 1,618.
+
 | Worst wait in ms | First run | Second run |
 |---|---|---|
 | `kill`; `pause` | 411; 978 | 1,392; 938 |
