@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 final class FullSize {
     private static final String BYSTANDER = "bystander";
 
+    /** A second's worth. One thread that writes each call to its socket falls behind well before 40,000. */
+    private static final int CALLS_PER_PACER = 10_000;
+
     private FullSize() {}
 
     static void hotCounter(Trial trial) throws IOException, InterruptedException {
@@ -25,6 +28,9 @@ final class FullSize {
         long began = trial.recorder.now();
         ProcessFaults.killHotPrimaries(trial);
         trial.figure("worst wait in ms through kills", Report.worstWaitMillis(trial.exchangesSince(began)));
+        trial.figure(
+                "calls a second through kills",
+                TimeUnit.SECONDS.toNanos(trial.exchangesSince(began).size()) / (trial.recorder.now() - began));
         began = trial.recorder.now();
         Machine primary = trial.hotPrimary();
         primary.pause();
@@ -89,7 +95,16 @@ final class FullSize {
     /** Returns the workers, which are already incrementing the hot counter. */
     static List<Caller> underHotLoad(Trial trial) throws InterruptedException {
         List<Caller> workers = connectWorkers(trial);
-        trial.under(new Paced(workers, List.of(Shape.increment(Loads.HOT)), trial.size.hotRate(), trial.dice.split()));
+        int pacers = Math.ceilDiv(trial.size.hotRate(), CALLS_PER_PACER);
+        for (int pacer = 0; pacer < pacers; pacer++) {
+            List<Caller> share =
+                    workers.subList(pacer * workers.size() / pacers, (pacer + 1) * workers.size() / pacers);
+            trial.under(new Paced(
+                    share,
+                    List.of(Shape.increment(Loads.HOT)),
+                    (double) trial.size.hotRate() / pacers,
+                    trial.dice.split()));
+        }
         trial.under(new Paced(workers, Paced.spreadOverTallies(), 500, trial.dice.split()));
         trial.linger(3000);
         return workers;
