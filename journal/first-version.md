@@ -8,7 +8,8 @@ commands. A figure is the median of three runs, with their range, unless it says
 |---|---|---|---|
 | A1 | `round`, median | 122 ms (121-125) | 94 ms (93-96) |
 | A1 | `round`, p99 | 254 ms (237-286) | 206 ms (203-242) |
-| A2 | `mix` at 300,000/s | p50 8.3 ms, p99 104 ms; one run of 14 s | |
+| A1 | `round --bytes 65536`, median | 386 ms, one run | 389 ms, one run |
+| A2 | `mix` at 300,000/s | p50 7.8 ms, p99 92 ms, p99.9 181 ms; one run of 25 s | 4.0, 56 and 122 ms; one run |
 | A3 | `mix`, highest rate with a p99 of 10 ms | Not measured | |
 | A4 | `hot`, thousand calls/s | 385 (358-398) | 506 (501-530) |
 | A5 | `spread`, thousand calls/s | 399, one run | 488 (461-522) |
@@ -19,4 +20,4 @@ commands. A figure is the median of three runs, with their range, unless it says
 | A9 | Worst wait at a kill | No valid figure: the one run gave 2,542 ms, but its generator was behind before the kill | |
 | A9 | Worst wait at a silence | Not measured | |
 
-The ranges for one caller overlap, so that is no gain. [The call path](call-path.md) has the changes behind the others.
+The ranges for one caller overlap, so that is no gain, and nor is there one for 64 KiB histograms. [The call path](call-path.md) has the changes behind the others.
