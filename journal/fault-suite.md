@@ -152,8 +152,9 @@ as a skip or an excess. These are not:
 - That P1's copies are on disks. SIGKILL spares the page cache, so only the simulator checks syncs.
 - That a Redis command runs once through a failover (`RedisPortIT`) and needs a token (`SecurityIT`), and that the model
   is identical (`ForestIT`). No scenario uses TLS or the Python client.
-- That `hot-counter` reaches 40,000 calls a second. Its one pacing thread may fall behind, and the rate is not reported.
-  With 406,492 calls in the first run it fell short.
+- That `hot-counter` reaches 40,000 calls a second. Its one pacing thread could fall behind, and the rate was not reported.
+  With 406,492 calls in the first run it fell short. It now has four, a change that another checker found as strict. With
+  seed 771943 it passed and reported 35,920 a second, by a count that leaves out unfinished calls; both growth scenarios passed too.
 
 | Late change to a test | Verdict |
 |---|---|

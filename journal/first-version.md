@@ -17,7 +17,10 @@ commands. A figure is the median of three runs, with their range, unless it says
 | A7 | One caller, p50 | 0.67 ms (0.66-0.74) | 0.63 ms (0.62-0.73) |
 | A8 | Barrier, last arrival to last release | 29 ms (26-30) | 21 ms (18-22) |
 | A8 | Barrier, rounds a second | 47 (45-51) | 54 (54-58) |
-| A9 | Worst wait at a kill | No valid figure: the one run gave 2,542 ms, but its generator was behind before the kill | |
-| A9 | Worst wait at a silence | Not measured | |
+| A9 | Worst wait at a kill | 1,282 and 1,398 ms, two runs | 315 and 369 ms |
+| A9 | Worst wait at a silence | 915 ms, one run | 1,020 ms |
 
 The ranges for one caller overlap, so that is no gain, and nor is there one for 64 KiB histograms. [The call path](call-path.md) has the changes behind the others.
+
+The A9 rows are from another sitting, in turn with 9733d06, whose `bench` made the load for both: `mix --rate 150000 --warmup 4
+--seconds 4`, with the hot counter's primary signalled 1.5 s in.
