@@ -45,3 +45,9 @@ The shortcut for new voters was unsafe as first built, which a review found and 
 still listed a node as a learner while the others promoted it and committed on it. The node was wiped, the old primary
 woke and promoted it again, and it then helped to elect a log without the entry. Promotion now waits for a quorum round
 that began after the learner's present life did.
+
+A newcomer starts as an empty replica, so it is marked as lost. One that restarted before hearing of its promotion kept the
+mark, and one real loss then stopped the group for good. The first cure (commit 740856d) cleared the mark on any snapshot that
+did not list the replica as a voter. But a wiped voter can get a snapshot from before its promotion, and it then vouched for a
+second wiped disk. Only the primary can tell the two apart, by the quorum round above. So it now sends the learner an
+admission, the learner clears the mark and answers once that is durable, and only then is it promoted.

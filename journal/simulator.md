@@ -46,7 +46,7 @@ That version still missed the last two. `planted-bugs.md` has the later, fuller 
 | 22056 and five more | After the first fix, a primary that was deposed and removed in one turn still replied, though only from committed entries. | Notice the change of role first. |
 | 112466 | A sole voter led before its term was durable, lost power, and led the same term again. Its learner's log diverged. | A replica's own vote counts once it is durable. |
 | 120470 | On slow disks, elections were given up before their votes had left, so hand-overs kept failing. | Time an election from when the vote is durable. |
-| 118845 | A newcomer that restarted before hearing of its promotion stayed marked as lost. One real loss then stopped the directory for good. | A snapshot that does not list it as a voter clears the mark. |
+| 118845 | A newcomer that restarted before hearing of its promotion stayed marked as lost. One real loss then stopped the directory for good. | The primary has it clear the mark before promoting it (see `recovery.md`). |
 | 1004793 | On slow disks, a primary heard of its successor's term before its request for a vote, stood against it and won. Hand-overs failed for minutes. | A primary that is handing over waits a whole timeout before it stands. |
 | 1067464 | A client that knew one node waited out a handshake that a power cut had left hanging. The node was drained meanwhile, so the client never learned of another. | It tries the same node again after 1.5 s. A client that is away for as long as all its nodes take to leave is still stranded. |
 | 2022724, 2026571, 2041932 | A late copy of an earlier backup's pause stopped a group for 2 s, and the next backup was refused. | A group remembers its last 16 pauses. |

@@ -20,6 +20,9 @@ final class Feed {
     /** For a learner, the first round that began after this life did. */
     long roundAfterBirth;
 
+    /** The life of a learner that has its admission on disk. */
+    long admittedLife;
+
     long heardAt;
 
     /** When it last gave support that counts, or was given the benefit of the doubt. */

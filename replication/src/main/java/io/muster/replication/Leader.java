@@ -4,6 +4,7 @@ import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Admission;
 import io.muster.replication.Message.Append;
 import io.muster.replication.Message.TakeOver;
 import java.util.ArrayList;
@@ -150,6 +151,13 @@ public final class Leader {
         }
     }
 
+    void onAdmitted(int node, long life) {
+        Feed feed = feedOf(node);
+        if (feed != null) {
+            feed.admittedLife = life;
+        }
+    }
+
     void onLinkClosed(int node) {
         Feed feed = feedOf(node);
         if (feed != null) {
@@ -266,6 +274,13 @@ public final class Leader {
             }
         } else if (feed.matchIndex < feed.sentIndex) {
             sendEmpty(feed, feed.sentIndex, false); // It follows the entries, and so is rejected if they were lost.
+        }
+        // A deposed leader's learner may have been a voter since, and wiped (D3).
+        if (!voterFeeds.contains(feed)
+                && feed.admittedLife != feed.life
+                && keepsUp(feed)
+                && confirmedRound() >= feed.roundAfterBirth) {
+            state.host.send(feed.node, new Admission(state.term(), feed.life));
         }
     }
 

@@ -63,6 +63,12 @@ public sealed interface Message {
     record TakeOver(long term) implements Message {}
 
     /**
+     * The leader has made sure that this life of a learner began as no voter, so it has lost nothing. The learner sends
+     * it back once that is on its disk, and only then is it promoted.
+     */
+    record Admission(long term, long life) implements Message {}
+
+    /**
      * Asks for a {@link Testimony}.
      *
      * @param asVoter the sender takes the receiver for a voter, which must answer even if it has no such replica

@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Admission;
 import io.muster.replication.Message.Append;
 import io.muster.replication.Message.Copy;
 import io.muster.replication.Message.Fetch;
@@ -26,6 +27,7 @@ public final class MessageCodec {
     private static final int TESTIMONY = 6;
     private static final int FETCH = 7;
     private static final int COPY = 8;
+    private static final int ADMISSION = 9;
 
     private MessageCodec() {}
 
@@ -50,6 +52,7 @@ public final class MessageCodec {
             case VoteRequest m -> m.last().write(out.u8(VOTE_REQUEST).bool(m.pre()));
             case Vote m -> out.u8(VOTE).bool(m.pre()).varint(m.askedTerm()).bool(m.granted());
             case TakeOver _ -> out.u8(TAKE_OVER);
+            case Admission m -> out.u8(ADMISSION).i64(m.life());
             case Inquiry m ->
                 out.u8(INQUIRY)
                         .i64(m.life())
@@ -100,6 +103,7 @@ public final class MessageCodec {
             case VOTE_REQUEST -> new VoteRequest(term, in.bool(), Position.read(in));
             case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
             case TAKE_OVER -> new TakeOver(term);
+            case ADMISSION -> new Admission(term, in.i64());
             case INQUIRY -> new Inquiry(term, in.i64(), in.varint(), in.bool(), in.bool());
             case TESTIMONY ->
                 new Testimony(term, in.i64(), Position.read(in), in.bool(), Membership.read(in), Membership.read(in));

@@ -19,8 +19,7 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
         }
         for (int learner : now.learners()) {
             Feed feed = Objects.requireNonNull(leader.feedOf(learner));
-            // Promotion vouches for this life. A deposed leader's learner may have been a voter since, and wiped (D3).
-            if (leader.keepsUp(feed) && leader.confirmedRound() >= feed.roundAfterBirth) {
+            if (leader.keepsUp(feed) && feed.admittedLife == feed.life) {
                 leader.changeMembership(now.withVoter(learner, feed.life, planVersion));
                 return;
             }

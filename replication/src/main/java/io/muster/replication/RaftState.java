@@ -104,6 +104,14 @@ final class RaftState {
         save();
     }
 
+    /** A newcomer had nothing to lose, and may restart before it hears of its promotion. */
+    void admit() {
+        if (lost) {
+            lost = false;
+            save();
+        }
+    }
+
     void commitThrough(long index) {
         if (index <= commit) {
             return;
@@ -148,10 +156,7 @@ final class RaftState {
 
     /** Moves to a snapshot whose adoption has just been written. */
     void install(Position position, Membership membership) {
-        if (lost && !membership.isVoter(self)) {
-            lost = false; // A newcomer had nothing to lose, and may restart before it hears of its promotion.
-            save();
-        }
+
         if (log.holds(position)) {
             log.trimThrough(position.index());
         } else {

@@ -3,6 +3,7 @@ package io.muster.replication;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.replication.Message.Ack;
+import io.muster.replication.Message.Admission;
 import io.muster.replication.Message.Append;
 import io.muster.replication.Message.Copy;
 import io.muster.replication.Message.Fetch;
@@ -116,6 +117,7 @@ public final class Replica {
                     standNow();
                 }
             }
+            case Admission admission -> onAdmission(from, admission);
             case Inquiry inquiry -> {
                 newestMembershipSeen =
                         Math.max(newestMembershipSeen, inquiry.asVoter() ? inquiry.membershipVersion() : 0);
@@ -283,6 +285,15 @@ public final class Replica {
         invariant(follower.leader == from, "a term has one leader", follower.leader, from);
         newestMembershipSeen = Math.max(newestMembershipSeen, append.membershipVersion());
         follower.onAppend(append);
+    }
+
+    private void onAdmission(int from, Admission admission) {
+        if (admission.life() == state.life) {
+            state.admit();
+            state.sendWhenDurable(from, admission);
+        } else if (leader != null) {
+            leader.onAdmitted(from, admission.life());
+        }
     }
 
     private void onTestimony(int from, Testimony testimony) {

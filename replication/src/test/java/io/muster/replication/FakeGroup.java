@@ -109,6 +109,19 @@ final class FakeGroup {
             putBack(new Disk(HardState.empty(0), List.of()));
         }
 
+        /** Takes the other's state as it is now, to be installed later. The entries stand in for a snapshot's bytes. */
+        Runnable snapshotOf(Host sender) {
+            Position position = sender.replica.log().positionAt(sender.replica.commit());
+            Membership membership = sender.replica.log().membershipAt(position.index());
+            List<Entry> covered =
+                    List.copyOf(sender.entries.subList(0, (int) (position.index() - Position.BIRTH.index())));
+            return () -> {
+                entries = new ArrayList<>(covered);
+                replica.admitsSnapshotFrom(position.term());
+                replica.install(position, membership);
+            };
+        }
+
         void stop() {
             replica = null;
         }

@@ -135,9 +135,7 @@ class ReplicaTest {
     @Test
     void m1_aDeadVoterIsReplacedOneStepAtATime() {
         c.stop();
-        Host d = group.add();
-        d.wipe();
-        d.start();
+        Host d = newcomer();
         List<Integer> sizes = new ArrayList<>();
         for (int step = 0; step < 3; step++) {
             group.run(1000);
@@ -159,9 +157,7 @@ class ReplicaTest {
 
     @Test
     void d3_aDeposedLeaderCannotVouchForAWipedVoterThatItTakesForALearner() {
-        Host d = group.add();
-        d.wipe();
-        d.start();
+        Host d = newcomer();
         moveTo(a, a, b, d);
         Runnable resumeA = a.pause();
         group.run(2000);
@@ -190,6 +186,52 @@ class ReplicaTest {
     }
 
     @Test
+    void d5_aWipedVoterStaysLostWhenItGetsASnapshotFromBeforeItsPromotion() {
+        Host d = newcomer();
+        moveTo(a, a, b, d);
+        Runnable installEarlySnapshot = d.snapshotOf(a);
+        moveTo(a, a, b, d);
+        moveTo(a, a, b, d);
+        assertThat(a.replica.log().membership().voters()).containsExactly(a.id, b.id, d.id);
+        c.stop();
+
+        for (Host wiped : List.of(b, d)) {
+            wiped.wipe();
+            wiped.start();
+        }
+        installEarlySnapshot.run();
+        group.run(5000);
+        assertThat(group.leaders()).isEmpty();
+        assertThat(b.replica.waitingFor()).containsExactly(d.id);
+    }
+
+    @Test
+    void m1_aNewcomerThatMissesItsPromotionDoesNotCountAsASecondLostDisk() {
+        FakeGroup growing = new FakeGroup(2);
+        Host first = growing.host(0);
+        Host second = growing.host(1);
+        Host third = growing.add();
+        third.wipe();
+        third.start();
+        first.replica.leader().moveTo(1, List.of(first.id, second.id, third.id));
+        first.propose(7);
+        growing.run(500);
+        third.stop();
+        first.replica.leader().moveTo(1, List.of(first.id, second.id, third.id));
+        growing.run(100);
+        assertThat(second.replica.log().membership().voters()).contains(third.id);
+
+        second.wipe();
+        second.start();
+        third.restartProcess();
+        growing.run(5000);
+        growing.leaders().forEach(leader -> leader.propose(8));
+        growing.run(300);
+        assertThat(growing.hosts)
+                .allSatisfy(host -> assertThat(host.committed()).containsExactly(7, 8));
+    }
+
+    @Test
     void d7_aLoneVoterNeverLeadsOneTermTwice() {
         FakeGroup growing = new FakeGroup(1);
         Host voter = growing.host(0);
@@ -214,6 +256,13 @@ class ReplicaTest {
 
         assertThat(growing.hosts)
                 .allSatisfy(host -> assertThat(host.committed()).containsExactly(8));
+    }
+
+    private Host newcomer() {
+        Host host = group.add();
+        host.wipe();
+        host.start();
+        return host;
     }
 
     private void moveTo(Host leader, Host... voters) {

@@ -20,6 +20,8 @@ import io.muster.state.Slots;
 import io.muster.storage.Store;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,12 +47,22 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m1_aNewcomerThatHasItsSnapshotDoesNotCountAsALostDisk() {
+    void m1_aNewcomerThatLosesPowerAsItIsPromotedDoesNotCountAsALostDisk() {
         Machine newcomer = cluster.operator().join();
-        within(MINUTE, () -> newcomer.replicas().stream().anyMatch(replica -> replica.end() > 0));
-        assertThat(newcomer.replicas())
-                .filteredOn(replica -> replica.end() > 0)
-                .allMatch(replica -> replica.recovering() && !replica.lost());
+        within(MINUTE, cluster.operator()::isIdle);
+        Supplier<Optional<ReplicaReport>> promoted = () -> Stream.of(a, b, c)
+                .flatMap(founder -> founder.replicas().stream())
+                .filter(replica -> replica.voters().contains(newcomer.id()))
+                .findFirst();
+        world.runUntil(() -> promoted.get().isPresent(), MINUTE);
+        newcomer.cutPower();
+        network.drop(around(newcomer));
+        newcomer.start();
+
+        ReplicaReport replica =
+                newcomer.replica(promoted.get().orElseThrow().group()).orElseThrow();
+        assertThat(replica.learners()).contains(newcomer.id());
+        assertThat(replica.lost()).isFalse();
     }
 
     @Test
