@@ -69,6 +69,12 @@ public final class BenchOptions {
     private @Nullable Integer bytes;
 
     @Option(
+            names = "--one-by-one",
+            description =
+                    "For round: send each call when the last is answered, instead of those after the claim as a chain.")
+    private boolean oneByOne;
+
+    @Option(
             names = "--seconds",
             paramLabel = "S",
             description = "How long to measure (default: 10; 0.1 for each row of methods).")
@@ -127,6 +133,7 @@ public final class BenchOptions {
         requireRange("--bulk", bulk, 0, 1000);
         requireOnlyFor("--rate", rate != null, Kind.MIX, Kind.HOT, Kind.SPREAD, Kind.CHURN);
         requireOnlyFor("--bytes", bytes != null, Kind.ROUND, Kind.METHODS);
+        requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
         require(kind != Kind.METHODS || (parts() == 1 && bulk == 0), "methods takes neither --part nor --bulk");
     }
@@ -174,6 +181,10 @@ public final class BenchOptions {
 
     public int bytes() {
         return bytes != null ? bytes : kind == Kind.METHODS ? MAX_BYTES : 4096;
+    }
+
+    public boolean oneByOne() {
+        return oneByOne;
     }
 
     public double seconds() {

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A store on one thread that does one wrong thing, once: to the chosen call among those on objects with a prefix. */
@@ -128,7 +129,7 @@ final class FakeStore implements Site, AutoCloseable {
         thread.shutdownNow();
     }
 
-    private final class FakeCaller implements Caller {
+    private class FakeCaller implements Caller {
         @Override
         public CompletableFuture<Long> increment(String counter) {
             return later(() -> write(counter, new long[] {1}));
@@ -181,6 +182,11 @@ final class FakeStore implements Site, AutoCloseable {
         }
 
         @Override
+        public void chain(Duration deadline, Consumer<Caller> calls) {
+            calls.accept(new FakeChain());
+        }
+
+        @Override
         public CompletableFuture<?> checkpoint(long round) {
             return later(checkpoints::incrementAndGet);
         }
@@ -201,5 +207,21 @@ final class FakeStore implements Site, AutoCloseable {
 
         @Override
         public void close() {}
+    }
+
+    /** The store's one thread keeps calls in order, so only a read after a wait has to be held back. */
+    private final class FakeChain extends FakeCaller {
+        private CompletableFuture<Long> released = CompletableFuture.completedFuture(0L);
+
+        @Override
+        public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
+            released = super.await(barrier, parties, deadline);
+            return released;
+        }
+
+        @Override
+        public CompletableFuture<long[]> read(String map, String key) {
+            return released.thenCompose(_ -> super.read(map, key));
+        }
     }
 }

@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import io.muster.client.engine.CallOptions;
+import io.muster.client.engine.ChainBuilder;
 import io.muster.client.engine.Engine;
 import io.muster.client.engine.Request;
 import java.time.Duration;
@@ -11,10 +12,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Hands requests to a client's engine, and does all the blocking that the engine must not. */
-record Caller(Engine engine, CallOptions options) {
+/** Hands requests to a client's engine, or to a chain that is being made, and does all the blocking that the engine must not. */
+record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain) {
     Caller with(CallOptions changed) {
-        return new Caller(engine, changed);
+        return new Caller(engine, changed, chain);
     }
 
     Caller withDeadline(Duration deadline) {
@@ -37,6 +38,10 @@ record Caller(Engine engine, CallOptions options) {
 
     /** Blocks while the client's queue is full, if this thread may. */
     <T> CompletableFuture<T> submit(Request<T> request) {
+        if (chain != null) {
+            chain.add(request);
+            return request;
+        }
         CompletableFuture<?> room = engine.submit(request);
         if (room != null) {
             awaitOrGiveUp(room, request);
@@ -44,7 +49,22 @@ record Caller(Engine engine, CallOptions options) {
         return request;
     }
 
+    <T> CompletableFuture<T> submitChain(Function<Caller, CompletableFuture<T>> calls) {
+        ChainBuilder builder = new ChainBuilder(engine, options);
+        Request<T> request;
+        try {
+            request = builder.build(calls.apply(new Caller(engine, options, builder)));
+        } catch (RuntimeException e) {
+            builder.abandon(e);
+            throw e;
+        }
+        return submit(request);
+    }
+
     <T> T block(Supplier<CompletableFuture<T>> call) {
+        if (chain != null) {
+            throw new IllegalStateException("a chain's calls cannot block: use the method's Async twin");
+        }
         engine.checkMayBlock();
         Request<T> request = (Request<T>) call.get();
         awaitOrGiveUp(request, request);

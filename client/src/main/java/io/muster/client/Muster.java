@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -113,6 +114,32 @@ public final class Muster implements AutoCloseable {
     public CompletableFuture<@Nullable Object> awaitAsync(
             String type, String name, String method, @Nullable Object... arguments) {
         return caller.submit(caller.request(Kind.WAIT, Results::anything, type, name, method, arguments));
+    }
+
+    /**
+     * Makes a named client's calls one after another, in one round trip. The node begins each call when the one before
+     * has succeeded. A chain is not atomic: other callers see its calls one by one.
+     *
+     * <pre>{@code
+     * long[] total = muster.chain(next -> {
+     *     next.map("stats").mergeAsync("root", histogram);
+     *     next.barrier("step", 6000).awaitAsync();
+     *     return next.map("stats").getLongsAsync("root");
+     * });
+     * }</pre>
+     *
+     * <p>After an {@link OutcomeUnknownException}, repeat the whole chain: no call of it runs twice.
+     *
+     * @param calls makes the calls with the {@code Async} methods of the view that it is given, and returns the future
+     *     whose value the chain should have
+     * @throws ChainBrokenException if a call did not happen after others had succeeded
+     */
+    public <T> T chain(Function<Muster, CompletableFuture<T>> calls) {
+        return caller.block(() -> chainAsync(calls));
+    }
+
+    public <T> CompletableFuture<T> chainAsync(Function<Muster, CompletableFuture<T>> calls) {
+        return caller.submitChain(collector -> calls.apply(new Muster(collector)));
     }
 
     /**
@@ -301,7 +328,7 @@ public final class Muster implements AutoCloseable {
         public Muster build(Environment environment) {
             Settings settings = new Settings(
                     addresses, homes, authToken, clientName, namespaceName, namespace, deadline, maxQueuedBytes);
-            return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS));
+            return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS, null));
         }
     }
 }

@@ -2,9 +2,9 @@ package io.muster.client;
 
 import io.muster.protocol.Status;
 
-/** A call failed. The two subclasses say whether it can have taken effect. */
+/** A call failed. The subclasses say whether it can have taken effect. */
 public abstract sealed class MusterException extends RuntimeException
-        permits DidNotHappenException, OutcomeUnknownException {
+        permits ChainBrokenException, DidNotHappenException, OutcomeUnknownException {
     private static final long serialVersionUID = 1L;
 
     private final Status status;

@@ -52,10 +52,9 @@ final class Relays {
         if (index < all.size() && backlogBytes() <= maxBacklogBytes) {
             Hosted hosted = all.get(index);
             backlogBytes.addAndGet(length);
-            hosted.thread().execute(() -> {
-                hosted.relay().onReplies(bytes, offset, length);
-                backlogBytes.addAndGet(-length);
-            });
+            hosted.thread()
+                    .execute(() ->
+                            hosted.relay().onReplies(bytes, offset, length, () -> backlogBytes.addAndGet(-length)));
         }
     }
 }

@@ -43,6 +43,12 @@ public final class Frames {
     /** Another node, first: what follows is the protocol between nodes. */
     public static final int PEER_HELLO = 9;
 
+    /**
+     * Client: varint request id, then calls, each after its 32-bit length. The node begins each when the one before has
+     * succeeded, and sends a reply for each that it begins.
+     */
+    public static final int CHAIN = 10;
+
     private Frames() {}
 
     /** Starts a frame; pass the result to {@link ByteWriter#endSection} after writing the body. */

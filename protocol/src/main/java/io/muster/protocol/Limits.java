@@ -17,5 +17,8 @@ public final class Limits {
     /** Lists and maps inside one another. */
     public static final int MAX_NESTING = 32;
 
+    /** Calls in one chain. */
+    public static final int MAX_CHAIN_CALLS = 1024;
+
     private Limits() {}
 }

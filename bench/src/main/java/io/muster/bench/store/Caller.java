@@ -3,6 +3,7 @@ package io.muster.bench.store;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that workloads make, over one connection. Tests put a store with planted faults behind it. */
@@ -26,6 +27,9 @@ public interface Caller extends AutoCloseable {
     CompletableFuture<long @Nullable []> read(String map, String key);
 
     CompletableFuture<Long> await(String barrier, int parties, Duration deadline);
+
+    /** Sends the calls that are made on the given view together, to run one after another. Needs a named caller. */
+    void chain(Duration deadline, Consumer<Caller> calls);
 
     CompletableFuture<?> checkpoint(long round);
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the calls through the public client's asynchronous methods. */
@@ -53,6 +54,14 @@ record ClusterCaller(Muster muster) implements Caller {
     @Override
     public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
         return muster.withDeadline(deadline).barrier(barrier, parties).awaitAsync();
+    }
+
+    @Override
+    public void chain(Duration deadline, Consumer<Caller> calls) {
+        muster.withDeadline(deadline).chainAsync(next -> {
+            calls.accept(new ClusterCaller(next));
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     @Override

@@ -42,7 +42,8 @@ final class Barrier implements Workload {
     }
 
     private void take(Round round, Caller party, boolean firstParty) {
-        Runnable arrive = () -> round.arrive(party, firstParty, () -> released(round, party, firstParty));
+        Runnable arrive = () ->
+                round.whenMayArrive(firstParty, () -> round.arrive(party, () -> released(round, party, firstParty)));
         if (firstParty && isTimedRelease(round)) {
             long parkingMillis = 100 + (long) (1.5 * lockstep.meanRoundMillis());
             CompletableFuture.delayedExecutor(parkingMillis, TimeUnit.MILLISECONDS)

@@ -73,12 +73,16 @@ final class Lockstep {
             return begun;
         }
 
-        /** Sends a worker's arrival. The first worker holds the barrier until this part knows if the round is last. */
-        void arrive(Caller caller, boolean firstWorker, Runnable onRelease) {
+        /** The first worker holds the barrier until this part knows if the round is the last. */
+        void whenMayArrive(boolean firstWorker, Runnable arrive) {
             if (firstWorker) {
-                agreed.whenComplete((_, failure) -> proceed(failure, () -> arrive(caller, false, onRelease)));
-                return;
+                agreed.whenComplete((_, failure) -> proceed(failure, arrive));
+            } else {
+                arrive.run();
             }
+        }
+
+        void arrive(Caller caller, Runnable onRelease) {
             long sentNanos = System.nanoTime();
             if (arrived.incrementAndGet() == workers) {
                 lastArrivalNanos = sentNanos;

@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.rng.UniformRandomProvider;
 
-/** The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. */
+/**
+ * The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. The calls
+ * after the claim go as one chain, unless they are asked for one by one.
+ */
 final class Rounds implements Workload {
     private static final int CHECKPOINT_ROUNDS = 20;
     private static final int BUSIEST_MAP = 0;
@@ -54,9 +57,13 @@ final class Rounds implements Workload {
                 .toList();
     }
 
-    /** A name belongs to a connection, so workers that share one have generated ids and make no checkpoints. */
+    /** A name belongs to a connection, so workers that share one have generated ids, and no checkpoints or chains. */
     private boolean isNamed() {
         return options.connections() == options.workers();
+    }
+
+    private boolean isChained() {
+        return isNamed() && !options.oneByOne();
     }
 
     private List<Sample> drawPool() {
@@ -89,23 +96,39 @@ final class Rounds implements Workload {
         void claim() {
             plan.next();
             long from = round.number * options.workers();
-            indices.claim(caller, 0, from, from + options.workers(), lockstep.then(() -> merge(0)));
+            indices.claim(caller, 0, from, from + options.workers(), lockstep.then(this::report));
         }
 
-        private void merge(int done) {
-            if (done == RoundPlan.MERGES_PER_WORKER) {
-                round.arrive(caller, first, this::read);
-                return;
+        private void report() {
+            if (isChained()) {
+                round.whenMayArrive(first, () -> caller.chain(options.deadline(), this::chain));
+            } else {
+                merge(caller, 0, () -> merge(caller, 1, this::arriveAndRead));
             }
-            int merge = number * RoundPlan.MERGES_PER_WORKER + done;
+        }
+
+        private void chain(Caller next) {
+            Runnable nothing = () -> {};
+            merge(next, 0, nothing);
+            merge(next, 1, nothing);
+            round.arrive(next, nothing);
+            read(next);
+        }
+
+        private void arriveAndRead() {
+            round.whenMayArrive(first, () -> round.arrive(caller, () -> read(caller)));
+        }
+
+        private void merge(Caller merger, int which, Runnable then) {
+            int merge = number * RoundPlan.MERGES_PER_WORKER + which;
             Sample sample = plan.sample(merge);
-            Completion completion = lockstep.then(() -> merge(done + 1));
-            caller.merge(mapNames.get(plan.map(merge)), RoundPlan.KEYS.get(plan.key()), sample.values())
+            Completion completion = lockstep.then(then);
+            merger.merge(mapNames.get(plan.map(merge)), RoundPlan.KEYS.get(plan.key()), sample.values())
                     .whenComplete((_, failure) -> completion.completed(sample.bytes(), failure));
         }
 
-        private void read() {
-            checkTotal(caller, BUSIEST_MAP, plan.key(), lockstep.then(this::endRound));
+        private void read(Caller reader) {
+            checkTotal(reader, BUSIEST_MAP, plan.key(), lockstep.then(this::endRound));
         }
 
         void checkTotal(Caller reader, int map, int key, Completion completion) {
@@ -161,6 +184,7 @@ final class Rounds implements Workload {
     public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
         Sweep.checkBalance(indices, fleet, verdict);
         figures.put("bytes", options.bytes());
+        figures.put("chained", isChained());
         lockstep.report(fleet, figures);
     }
 }

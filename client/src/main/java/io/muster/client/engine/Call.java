@@ -33,6 +33,9 @@ final class Call {
     final Identity identity;
     final Request.Kind kind;
     final byte[] operation;
+    /** In place of the operation. */
+    final @Nullable Chain chain;
+
     final boolean system;
     private final byte @Nullable [] step;
 
@@ -59,13 +62,27 @@ final class Call {
         this.identity = identity;
         kind = request.kind;
         operation = request.operation;
+        chain = request.chain;
         system = request.system;
         step = request.options.step();
         sequence = request.options.sequence();
     }
 
     long weight() {
-        return operation.length + BOOKKEEPING_BYTES;
+        return (chain == null ? operation.length : chain.bytes()) + BOOKKEEPING_BYTES;
+    }
+
+    /** How many of a named client's numbers it takes. */
+    int numbers() {
+        return chain == null ? 1 : chain.length();
+    }
+
+    boolean isRepeatedBy(Request<?> other) {
+        return chain == null ? Arrays.equals(operation, other.operation) : chain.hasSameOperations(other.chain);
+    }
+
+    String describe() {
+        return chain == null ? Operations.describe(operation) : "a chain at " + Operations.describe(chain.current());
     }
 
     boolean mayHaveHappened() {
@@ -86,28 +103,45 @@ final class Call {
     }
 
     byte[] frame(long namespace, ProgramOrder program, long now) {
+        if (chain != null) {
+            return chainFrame(chain, namespace, program, now);
+        }
         ByteWriter scratch = new ByteWriter(); // A new one is in the cache, and one kept for each client is not.
         Frames.begin(scratch, Frames.CALL);
-        writeHeader(scratch.varint(requestId), system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
+        writeHeader(
+                scratch.varint(requestId), system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, sequence, now);
         byte[] frame = Arrays.copyOf(scratch.array(), scratch.size() + operation.length);
         System.arraycopy(operation, 0, frame, scratch.size(), operation.length);
         LittleEndian.putInt(frame, 0, frame.length - Integer.BYTES);
         return frame;
     }
 
-    private void writeHeader(ByteWriter out, long namespace, ProgramOrder program, long now) {
+    private byte[] chainFrame(Chain calls, long namespace, ProgramOrder program, long now) {
+        ByteWriter out = new ByteWriter(calls.bytes() + calls.length() * (program.name().length + 32));
+        int begun = Frames.begin(out, Frames.CHAIN);
+        out.varint(requestId);
+        for (int i = calls.done(); i < calls.length(); i++) {
+            int link = out.beginSection();
+            writeHeader(out, namespace, program, sequence + i, now);
+            out.raw(calls.operation(i)).endSection(link);
+        }
+        out.endSection(begun);
+        return out.toArray();
+    }
+
+    private void writeHeader(ByteWriter out, long namespace, ProgramOrder program, long number, long now) {
         int flags = retry ? CallHeader.RETRY : 0;
         long limit =
                 waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
         if (identity == Identity.NONE) {
             CallHeader.unrecorded(out, flags, namespace);
         } else if (id != null) {
-            CallHeader.generated(out, flags, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
+            CallHeader.generated(out, flags, namespace, limit, id.high, id.low, number, id.floor(), stamp);
         } else if (identity == Identity.EXPLICIT && step != null) {
             CallHeader.step(out, flags, namespace, limit, program.name(), step);
         } else {
             long floor = identity == Identity.EXPLICIT ? 0 : program.floor();
-            CallHeader.named(out, flags, namespace, limit, program.name(), sequence, floor);
+            CallHeader.named(out, flags, namespace, limit, program.name(), number, floor);
         }
     }
 }

@@ -88,6 +88,10 @@ public final class Engine {
         });
     }
 
+    int clientNameBytes() {
+        return ledger.program.name().length;
+    }
+
     public void checkMayBlock() {
         if (!environment.mayBlock()) {
             throw new IllegalStateException("a blocking call on Muster's I/O thread would wait for itself: "

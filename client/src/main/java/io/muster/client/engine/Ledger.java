@@ -39,6 +39,9 @@ final class Ledger {
     }
 
     void answered(Call call, Result result) {
+        if (call.chain != null && result.status() == Status.OK && call.chain.advance(result.value())) {
+            return;
+        }
         Request<?> request = call.request;
         RuntimeException failure = result.failure(call);
         if (call.identity == Identity.PROGRAM_ORDER && result.usesUpNumber(call)) {
@@ -77,7 +80,7 @@ final class Ledger {
         if (call == null) {
             return;
         }
-        String what = call.kind == Kind.READY ? "connecting" : Operations.describe(call.operation);
+        String what = call.kind == Kind.READY ? "connecting" : call.describe();
         boolean named = call.identity == Identity.PROGRAM_ORDER || call.identity == Identity.EXPLICIT;
         RuntimeException failure = named || call.mayHaveHappened()
                 ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
@@ -145,6 +148,9 @@ final class Ledger {
         if (request.kind == Kind.UNRECORDED || request.kind == Kind.READY) {
             return Identity.NONE;
         }
+        if (request.chain != null) {
+            program.requireName("a chain");
+        }
         if (request.options.isExplicit()) {
             program.requireName("a step key or a sequence number");
             return Identity.EXPLICIT;
@@ -175,6 +181,9 @@ final class Ledger {
     }
 
     private static void detach(Request<?> request, Call call) {
+        if (call.chain != null) {
+            request.linkResults = call.chain.results();
+        }
         request.call = null;
         call.request = null;
     }

@@ -3,7 +3,6 @@ package io.muster.client.engine;
 import io.muster.client.DidNotHappenException;
 import io.muster.protocol.Status;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -98,13 +97,14 @@ final class ProgramOrder {
 
     private Call fresh(Request<?> request) {
         Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
-        call.sequence = next++;
+        call.sequence = next;
+        next += call.numbers();
         return call;
     }
 
     private Call repeated(Request<?> request) {
         for (Call call : unsettled.values()) {
-            if (Arrays.equals(call.operation, request.operation)) {
+            if (call.isRepeatedBy(request)) {
                 unsettled.remove(call.sequence);
                 return call;
             }
@@ -112,7 +112,7 @@ final class ProgramOrder {
         throw new DidNotHappenException(
                 Status.CONFLICT,
                 "call " + unsettled.firstKey() + " of client " + name + ", "
-                        + Operations.describe(unsettled.firstEntry().getValue().operation)
+                        + unsettled.firstEntry().getValue().describe()
                         + ", has no recorded outcome: make that call again before any other, or start the worker again");
     }
 

@@ -5,6 +5,7 @@ import io.muster.client.MusterException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,10 @@ public final class Request<T> extends CompletableFuture<T> {
         boolean waits() {
             return this == WAIT || this == BOUNDED_WAIT;
         }
+
+        boolean canBeChained() {
+            return this != CHECKPOINT && this != RESUME && this != READY;
+        }
     }
 
     final CallOptions options;
@@ -59,6 +64,19 @@ public final class Request<T> extends CompletableFuture<T> {
     byte[] operation = new byte[0];
 
     boolean system;
+
+    /** In place of the operation. */
+    @Nullable
+    Chain chain;
+
+    /** A chain's own requests, which the engine never sees. */
+    private List<Request<?>> links = List.of();
+
+    /** The results that a chain had when it ended. */
+    List<@Nullable Object> linkResults = List.of();
+
+    /** Whether it is in a chain that has yet to be sent. */
+    boolean collected;
 
     @Nullable
     String clusterId;
@@ -122,6 +140,19 @@ public final class Request<T> extends CompletableFuture<T> {
                 saved -> Optional.ofNullable((List<?>) saved).map(pair -> (byte[]) pair.get(1)));
     }
 
+    static <T> Request<T> chain(
+            Engine engine,
+            CallOptions options,
+            Kind kind,
+            List<Request<?>> links,
+            Chain chain,
+            Function<Object, T> convert) {
+        Request<T> request = new Request<>(engine, options, kind, convert);
+        request.links = links;
+        request.chain = chain;
+        return request;
+    }
+
     /** Gives a result, in place of a failure, for when the wait limit passes. */
     public Request<T> atWaitLimit(@Nullable Supplier<T> result) {
         atWaitLimit = result;
@@ -147,6 +178,9 @@ public final class Request<T> extends CompletableFuture<T> {
     }
 
     private void checkMayWait() {
+        if (collected) {
+            throw new IllegalStateException("a chain's calls have no results until the whole chain has been sent");
+        }
         if (!isDone()) {
             engine.checkMayBlock();
         }
@@ -160,12 +194,22 @@ public final class Request<T> extends CompletableFuture<T> {
     /** Too late once the engine has an outcome: that outcome may have used up a number, so it must be delivered. */
     @Override
     public boolean completeExceptionally(Throwable cause) {
-        return engine.withdraw(this) && super.completeExceptionally(cause);
+        if (!engine.withdraw(this)) {
+            return false;
+        }
+        deliverLinks(cause);
+        return super.completeExceptionally(cause);
+    }
+
+    void failAsLink(Throwable cause) {
+        collected = false;
+        super.completeExceptionally(cause);
     }
 
     /** Runs the caller's callbacks, so the engine's lock must not be held. */
     @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
     void deliver() {
+        deliverLinks(failure);
         if (failure == null) {
             try {
                 complete(convert.apply(value));
@@ -176,6 +220,19 @@ public final class Request<T> extends CompletableFuture<T> {
             complete(atWaitLimit.get());
         } else {
             super.completeExceptionally(failure);
+        }
+    }
+
+    /** In order, and before the chain's own future. Calls without a result fail as the chain does. */
+    private void deliverLinks(@Nullable Throwable chainFailure) {
+        for (int i = 0; i < links.size(); i++) {
+            Request<?> link = links.get(i);
+            if (i < linkResults.size()) {
+                link.value = linkResults.get(i);
+                link.deliver();
+            } else {
+                link.failAsLink(Objects.requireNonNull(chainFailure));
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.ChainBrokenException;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.client.OutcomeUnknownException;
@@ -31,9 +32,14 @@ record Result(Status status, @Nullable Object value, String message) {
         if (status.outcome() == Status.Outcome.UNKNOWN) {
             return new OutcomeUnknownException(status, message);
         }
-        return mayBeRelays() && call.retry
-                ? new OutcomeUnknownException(status, message + "; an earlier copy of the call may have got through")
-                : new DidNotHappenException(status, message);
+        if (mayBeRelays() && call.retry) {
+            return new OutcomeUnknownException(status, message + "; an earlier copy of the call may have got through");
+        }
+        DidNotHappenException failure = new DidNotHappenException(status, message);
+        // To say that a chain did not happen would invite its caller to make its first calls twice.
+        return call.chain == null || call.chain.done() == 0
+                ? failure
+                : new ChainBrokenException(call.chain.done(), failure);
     }
 
     /**

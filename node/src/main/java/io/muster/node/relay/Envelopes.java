@@ -66,8 +66,8 @@ public final class Envelopes {
         return origin & (MAX_RELAYS - 1);
     }
 
-    static void write(ByteWriter out, int origin, long tag, byte[] call, int length) {
-        out.i32(length).i32(origin).i64(tag).raw(call, 0, length);
+    static void write(ByteWriter out, int origin, long tag, byte[] call, int offset, int length) {
+        out.i32(length).i32(origin).i64(tag).raw(call, offset, length);
     }
 
     public Envelopes wrap(byte[] bytes, int offset, int length) {

@@ -45,11 +45,16 @@ final class PendingCalls {
         }
         int place = free.popInt();
         PendingCall call = places.get(place);
-        call.tag = ++serial << PLACE_BITS | place;
+        call.tag = nextTag(place);
         call.session = session;
         call.keep(source, offset, length);
         bytes += length;
         return call;
+    }
+
+    /** So that a second answer to one call of a chain is not taken for the next one's. */
+    void retag(PendingCall call) {
+        call.tag = nextTag(placeOf(call.tag));
     }
 
     @Nullable
@@ -60,7 +65,7 @@ final class PendingCalls {
     }
 
     void remove(PendingCall call) {
-        bytes -= call.length;
+        bytes -= call.keptLength;
         call.release();
         free.add(placeOf(call.tag));
     }
@@ -81,6 +86,10 @@ final class PendingCalls {
             places.trimToSize();
             free.clear();
         }
+    }
+
+    private long nextTag(int place) {
+        return ++serial << PLACE_BITS | place;
     }
 
     private static int placeOf(long tag) {

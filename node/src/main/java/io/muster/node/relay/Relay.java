@@ -23,8 +23,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Passes its clients' calls to their groups in batches, and sends them again until they are answered, so that clients
@@ -33,8 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Relay {
     public static final long TICK_MILLIS = 20;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
 
     /** After this long without an answer, the call's route is checked. */
     private static final long SLOW_MILLIS = 100;
@@ -46,6 +42,10 @@ public final class Relay {
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int LARGE_BYTES = 16 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
+    /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
+    private static final int WRITES_PER_TURN = 64;
+
+    private static final int HELD_BYTES = 256;
     private static final int MOVE_STEPS = 200;
     private static final int SPARE_BUFFERS = 16;
 
@@ -61,11 +61,12 @@ public final class Relay {
     private final Set<Session> sessions = new LinkedHashSet<>();
     private final List<Session> toFlush = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
-    private final ReplyBatch.Reader replyReader = this::onReply;
+    private final ReplyQueue replies = new ReplyQueue(this::onReply);
     private CallMeter meter = CallMeter.NONE;
     private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
     private boolean shedding;
     private int movedAtOnce;
+    private int writesThisTurn;
     private int[] groupIds;
     private long nextScanAt;
 
@@ -105,8 +106,15 @@ public final class Relay {
         return !pending.isEmpty();
     }
 
-    /** Call it after each batch of input, and every {@link #TICK_MILLIS} while {@link #hasPending()}. */
-    public void turn() {
+    /**
+     * Call it after each batch of input, and every {@link #TICK_MILLIS} while {@link #hasPending()}. Returns whether
+     * replies are left for another turn.
+     */
+    public boolean turn() {
+        writesThisTurn = 0;
+        while (!replies.isEmpty() && writesThisTurn + toFlush.size() < WRITES_PER_TURN) {
+            replies.takeNext();
+        }
         long now = home.nowMillis();
         if (now >= nextScanAt) {
             nextScanAt = now + TICK_MILLIS / 2;
@@ -117,14 +125,12 @@ public final class Relay {
             toFlush.get(i).flush();
         }
         toFlush.clear();
+        return !replies.isEmpty();
     }
 
-    public void onReplies(byte[] bytes, int offset, int length) {
-        try {
-            ReplyBatch.read(bytes, offset, length, replyReader);
-        } catch (MalformedException e) {
-            LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
-        }
+    /** The bytes are kept until {@code taken} has run. */
+    public void onReplies(byte[] bytes, int offset, int length, Runnable taken) {
+        replies.add(bytes, offset, length, taken);
     }
 
     /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */
@@ -185,40 +191,23 @@ public final class Relay {
         return shedding || !home.isServing();
     }
 
-    void onCall(Session session, Role role, long requestId, byte[] bytes, int offset, int length) {
-        int slot;
-        try {
-            view.wrap(bytes, offset, length);
-            slot = Admission.isForNode(view) ? -1 : Slots.of(view);
-        } catch (MalformedException e) {
-            session.reply(requestId, Status.MALFORMED.result(String.valueOf(e.getMessage())));
-            return;
-        }
-        byte[] refusal = hasRoomFor(session, length) ? admission.refusal(view, role) : Admission.BUSY;
-        if (refusal != null) {
-            session.reply(requestId, refusal);
-            if (!home.isServing() && slot >= 0 && sessions.contains(session)) {
-                session.tellToMoveOn();
-            }
-            return;
-        }
-        PendingCall call = pending.add(session, bytes, offset, length);
-        call.requestId = requestId;
-        call.slot = slot;
-        call.isRead = view.isRead();
-        call.receivedAt = home.nowMillis();
-        call.meterNote = meter.began(view);
-        call.resendEveryMillis = FIRST_RESEND_MILLIS;
-        if (slot >= 0) {
-            send(call, view.isRetry());
+    void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length) {
+        if (hasRoomFor(session, length)) {
+            PendingCall call = pending.add(session, bytes, offset, length);
+            call.requestId = requestId;
+            call.chained = chained;
+            beginNext(call, session);
         } else {
-            call.group = -1;
-            home.callNode(Arrays.copyOf(call.bytes, length), role, origin, call.tag);
+            session.turnBack(requestId, Admission.BUSY);
         }
     }
 
     void forget(Session session) {
         sessions.remove(session);
+    }
+
+    void countWrite() {
+        writesThisTurn++;
     }
 
     void flushAtEndOfTurn(Session session) {
@@ -255,10 +244,55 @@ public final class Relay {
                 return;
             }
         }
-        long requestId = call.requestId;
         meter.ended(call.meterNote, status);
+        if (status != Status.OK || !call.hasNext()) {
+            answer(call, session, bytes, offset, length);
+            return;
+        }
+        if (call.heldReplies.size() + length <= HELD_BYTES) {
+            session.writeReply(call.heldReplies, call.requestId, bytes, offset, length);
+        } else {
+            session.replyInPart(call, bytes, offset, length);
+        }
+        pending.retag(call);
+        beginNext(call, session);
+    }
+
+    /** Passes on a lone call, or the next of a chain. */
+    private void beginNext(PendingCall call, Session session) {
+        byte[] refusal;
+        try {
+            call.advance(reader);
+            view.wrap(call.bytes, call.offset, call.length);
+            call.slot = Admission.isForNode(view) ? -1 : Slots.of(view);
+            refusal = admission.refusal(view, session.role());
+        } catch (MalformedException e) {
+            call.slot = -1;
+            refusal = Status.MALFORMED.result(String.valueOf(e.getMessage()));
+        }
+        if (refusal != null) {
+            answer(call, session, refusal, 0, refusal.length);
+            if (!home.isServing() && call.slot >= 0 && sessions.contains(session)) {
+                session.tellToMoveOn();
+            }
+            return;
+        }
+        call.isRead = view.isRead();
+        call.receivedAt = home.nowMillis();
+        call.meterNote = meter.began(view);
+        call.resendEveryMillis = FIRST_RESEND_MILLIS;
+        if (call.slot >= 0) {
+            send(call, view.isRetry());
+        } else {
+            call.group = -1;
+            byte[] bytes = Arrays.copyOfRange(call.bytes, call.offset, call.offset + call.length);
+            home.callNode(bytes, session.role(), origin, call.tag);
+        }
+    }
+
+    private void answer(PendingCall call, Session session, byte[] bytes, int offset, int length) {
+        session.reply(call, bytes, offset, length);
         pending.remove(call);
-        session.reply(requestId, bytes, offset, length);
     }
 
     /** The longer a call has been put off, the longer it pauses, so that an overloaded group can drain (O1). */

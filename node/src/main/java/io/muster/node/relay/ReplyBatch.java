@@ -57,17 +57,16 @@ public final class ReplyBatch {
         }
     }
 
-    static void read(byte[] bytes, int offset, int length, Reader reader) {
-        ByteReader in = new ByteReader(bytes, offset, length);
-        while (in.hasMore()) {
-            long tag = in.i64();
-            int resultLength = in.count();
-            if (resultLength > 0) {
-                reader.onReply(tag, bytes, in.skip(resultLength), resultLength);
-            } else {
-                int earlier = in.upTo(length - 1);
-                reader.onReply(tag, bytes, offset + earlier, in.upTo(length - earlier));
-            }
+    /** Reads one reply of the batch that begins at {@code start}. */
+    static void readNext(ByteReader in, int start, Reader reader) {
+        long tag = in.i64();
+        int resultLength = in.count();
+        if (resultLength > 0) {
+            reader.onReply(tag, in.array(), in.skip(resultLength), resultLength);
+        } else {
+            int batchLength = in.position() + in.remaining() - start;
+            int earlier = in.upTo(batchLength - 1);
+            reader.onReply(tag, in.array(), start + earlier, in.upTo(batchLength - earlier));
         }
     }
 }

@@ -6,6 +6,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -46,10 +47,10 @@ public final class Session {
             int type = in.u8();
             if (role == null) {
                 greet(type, in);
-            } else if (type == Frames.CALL) {
+            } else if (type == Frames.CALL || type == Frames.CHAIN) {
                 long requestId = in.varint();
                 unanswered++;
-                relay.onCall(this, role, requestId, bytes, in.position(), in.remaining());
+                relay.onCall(this, requestId, type == Frames.CHAIN, bytes, in.position(), in.remaining());
             } else if (type == Frames.PING) {
                 sendFrame(Frames.PONG, out -> out.varint(relay.home.clusterTime()));
             } else {
@@ -79,40 +80,71 @@ public final class Session {
         return closed;
     }
 
-    void reply(long requestId, byte[] result) {
-        reply(requestId, result, 0, result.length);
+    Role role() {
+        return Objects.requireNonNull(role);
     }
 
-    /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
-    void reply(long requestId, byte[] bytes, int offset, int length) {
-        if (--unanswered == 0) {
-            largeResultBytes = 0;
+    void turnBack(long requestId, byte[] result) {
+        answered();
+        send(writeReply(buffer(), requestId, result, 0, result.length));
+    }
+
+    void reply(PendingCall call, byte[] bytes, int offset, int length) {
+        answered();
+        replyInPart(call, bytes, offset, length);
+    }
+
+    /** For a call of a chain that goes on. */
+    void replyInPart(PendingCall call, byte[] bytes, int offset, int length) {
+        ByteWriter out = buffer();
+        if (call.chained) {
+            out.raw(call.heldReplies.array(), 0, call.heldReplies.size());
+            call.heldReplies.clear();
         }
-        if (closed) {
-            return;
-        }
-        if (gathered == null) {
-            gathered = relay.borrowBuffer();
-            if (unanswered > 0) {
-                relay.flushAtEndOfTurn(this);
-            }
-        }
-        int begun = Frames.begin(gathered, Frames.REPLY);
-        gathered.varint(requestId)
+        send(writeReply(out, call.requestId, bytes, offset, length));
+    }
+
+    ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
+        int begun = Frames.begin(out, Frames.REPLY);
+        out.varint(requestId)
                 .varint(relay.home.clusterTime())
                 .raw(bytes, offset, length)
                 .endSection(begun);
-        if (unanswered == 0 || gathered.size() >= FLUSH_BYTES) {
-            flush();
+        return out;
+    }
+
+    private void answered() {
+        if (--unanswered == 0) {
+            largeResultBytes = 0;
         }
     }
 
-    void flush() {
-        ByteWriter out = gathered;
-        if (out != null) {
-            gathered = null;
+    private ByteWriter buffer() {
+        return gathered == null ? relay.borrowBuffer() : gathered;
+    }
+
+    /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
+    private void send(ByteWriter out) {
+        if (unanswered == 0 || closed || out.size() >= FLUSH_BYTES) {
+            write(out);
+        } else if (gathered == null) {
+            gathered = out;
+            relay.flushAtEndOfTurn(this);
+        }
+    }
+
+    private void write(ByteWriter out) {
+        gathered = null;
+        if (!closed) {
             connection.send(out.array(), out.size());
-            relay.returnBuffer(out);
+            relay.countWrite();
+        }
+        relay.returnBuffer(out);
+    }
+
+    void flush() {
+        if (gathered != null) {
+            write(gathered);
         }
     }
 

@@ -5,9 +5,11 @@ import io.muster.node.relay.Session;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.server.net.FrameReader;
-import io.muster.server.net.Outbox;
+import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +25,6 @@ final class ClientConnection extends FrameReader implements Connection {
     /** Frames up to this size, such as histograms, do not wait behind larger ones. */
     private static final int ORDINARY_FRAME_BYTES = 1 << 20;
 
-    /** Written at once, so that a big value sent to thousands is not held thousands of times until the turn ends. */
-    private static final int EAGER_WRITE_BYTES = 16 << 10;
-
     private static final int MOST_BYTES_BEHIND = 4 << 20;
     private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
@@ -34,9 +33,9 @@ final class ClientConnection extends FrameReader implements Connection {
 
     private final RelayHost host;
     private final ClientMemory memory;
-    private final Outbox outbox = new Outbox();
+    private final @Nullable Socket bareSocket;
     private final Session session;
-    private boolean awaitsFlush;
+    private boolean channelHasQueue;
     private boolean awaitsMemory;
     private int reservedBytes;
     private long backlogBytes;
@@ -47,6 +46,7 @@ final class ClientConnection extends FrameReader implements Connection {
         super(channel, Limits.MAX_FRAME_BYTES);
         this.host = host;
         this.memory = memory;
+        bareSocket = SocketWriter.bareSocket(channel);
         session = open.apply(this);
     }
 
@@ -80,7 +80,6 @@ final class ClientConnection extends FrameReader implements Connection {
 
     @Override
     protected void onOversizeFrame(long length) {
-        outbox.flushTo(channel());
         refuse(Status.TOO_LARGE, "a frame of " + length + " bytes is over the limit of " + Limits.MAX_FRAME_BYTES);
     }
 
@@ -88,7 +87,6 @@ final class ClientConnection extends FrameReader implements Connection {
     protected void onClosed() {
         host.stopWaiting(this);
         releaseReservation();
-        outbox.discard();
         memory.unsent().giveBack(backlogBytes);
         backlogBytes = 0;
         session.closed();
@@ -96,15 +94,19 @@ final class ClientConnection extends FrameReader implements Connection {
 
     @Override
     public void send(byte[] frames, int length) {
-        if (isEnding() || !channel().isActive()) {
+        if (isEnding()) {
             return;
         }
-        outbox.add(frames, length);
-        if (outbox.bytes() >= EAGER_WRITE_BYTES) {
-            write();
-        } else if (!awaitsFlush) {
-            awaitsFlush = true;
-            host.flushSoon(this);
+        transferredBytes += length;
+        try {
+            int written =
+                    bareSocket == null || channelHasQueue ? 0 : host.writer().writeBare(bareSocket, frames, length);
+            if (written < length && channel().isActive()) {
+                channelHasQueue = host.writer().write(channel(), frames, written, length - written);
+                countBacklog();
+            }
+        } catch (IOException e) {
+            channel().close();
         }
     }
 
@@ -117,7 +119,6 @@ final class ClientConnection extends FrameReader implements Connection {
 
     @Override
     public void close() {
-        outbox.flushTo(channel());
         end();
     }
 
@@ -128,25 +129,12 @@ final class ClientConnection extends FrameReader implements Connection {
         }
     }
 
-    void flush() {
-        awaitsFlush = false;
-        if (outbox.bytes() > 0) {
-            write();
-        }
-    }
-
     /** Tries again to find room for the frame that is waiting. */
     void retryFrame() {
         if (isEnding()) {
             host.stopWaiting(this);
         }
         resume();
-    }
-
-    private void write() {
-        transferredBytes += outbox.bytes();
-        outbox.flushTo(channel());
-        countBacklog();
     }
 
     private void countBacklog() {

@@ -3,11 +3,10 @@ package io.muster.server.client;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.server.net.EventThread;
+import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +16,12 @@ public final class RelayHost {
     /** The most that one read takes from a client. Netty's per-thread caches keep buffers up to this size. */
     public static final int READ_BYTES = 32 << 10;
 
-    /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
-    private static final int WRITES_PER_TURN = 64;
-
     private final Relay relay;
     private final EventThread thread;
     private final ClientMemory memory;
     private final Function<String, @Nullable Role> authenticate;
     private final byte[] scratch = new byte[READ_BYTES];
-    private final Queue<ClientConnection> unflushed = new ArrayDeque<>();
+    private final SocketWriter writer = new SocketWriter();
     private final SequencedSet<ClientConnection> awaitingMemory = new LinkedHashSet<>();
     private boolean tickDue;
 
@@ -53,18 +49,15 @@ public final class RelayHost {
         connection.onFrame(hello, length);
     }
 
-    /** The relay's turn, then one write for each connection that has replies. Returns whether some are left. */
+    /** Returns whether the relay has work left. */
     public boolean turn() {
         admitWaitingFrames();
-        relay.turn();
-        for (int i = 0; i < WRITES_PER_TURN && !unflushed.isEmpty(); i++) {
-            unflushed.remove().flush();
-        }
+        boolean more = relay.turn();
         if (!tickDue && (relay.hasPending() || !awaitingMemory.isEmpty())) {
             tickDue = true;
             thread.after(Relay.TICK_MILLIS, () -> tickDue = false);
         }
-        return !unflushed.isEmpty();
+        return more;
     }
 
     private void admitWaitingFrames() {
@@ -90,8 +83,8 @@ public final class RelayHost {
         awaitingMemory.remove(connection);
     }
 
-    void flushSoon(ClientConnection connection) {
-        unflushed.add(connection);
+    SocketWriter writer() {
+        return writer;
     }
 
     /** Holds a frame that arrived whole, for as long as the relay takes to copy it. */

@@ -19,6 +19,10 @@ public final class Outbox {
     }
 
     public void add(byte[] source, int length) {
+        add(source, 0, length);
+    }
+
+    void add(byte[] source, int offset, int length) {
         for (int at = 0; at < length; ) {
             ByteBuf last = chunks.peekLast();
             if (last == null || !last.isWritable()) {
@@ -27,7 +31,7 @@ public final class Outbox {
                 chunks.add(last);
             }
             int count = Math.min(length - at, last.writableBytes());
-            last.writeBytes(source, at, count);
+            last.writeBytes(source, offset + at, count);
             at += count;
         }
         bytes += length;

@@ -183,7 +183,9 @@ public final class RunningNode {
         }
 
         private long turn() {
-            relay.turn();
+            if (relay.turn()) {
+                return 0;
+            }
             return relay.hasPending() ? Relay.TICK_MILLIS * MILLISECOND : SimulatedThread.SLEEP;
         }
     }

@@ -1,0 +1,19 @@
+package io.muster.client;
+
+/** A chain's first calls took effect, the next did not happen for the reason in the cause, and the rest were not made. */
+public final class ChainBrokenException extends MusterException {
+    private static final long serialVersionUID = 1L;
+
+    private final int callsDone;
+
+    public ChainBrokenException(int callsDone, MusterException cause) {
+        super(cause.status(), "the chain broke at its call " + (callsDone + 1) + ": " + cause.getMessage());
+        this.callsDone = callsDone;
+        initCause(cause);
+    }
+
+    /** How many of the chain's calls took effect: at least one. */
+    public int callsDone() {
+        return callsDone;
+    }
+}

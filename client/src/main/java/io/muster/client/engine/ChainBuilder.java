@@ -1,0 +1,85 @@
+package io.muster.client.engine;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a chain's requests, on one thread, and makes of them the one request that the engine gets. */
+public final class ChainBuilder {
+    /** More than a call's header takes, apart from the client's name. */
+    private static final int HEADER_BYTES = 48;
+
+    private final Engine engine;
+    private final CallOptions options;
+    private final List<Request<?>> links = new ArrayList<>();
+    private boolean ended;
+
+    public ChainBuilder(Engine engine, CallOptions options) {
+        require(!options.isExplicit(), "a chain is numbered in program order, and takes no step key or number");
+        this.engine = engine;
+        this.options = options;
+    }
+
+    public void add(Request<?> link) {
+        require(!ended, "the chain has been sent: its view of the client is of no further use");
+        require(
+                !link.system && link.chain == null && link.kind.canBeChained(),
+                "only calls to objects can be in a chain");
+        require(
+                link.options.equals(options),
+                "a chain's calls share its deadline and wait limit: set them on the chain");
+        link.collected = true;
+        links.add(link);
+    }
+
+    /** The request succeeds, once all the calls have, with what {@code result} then holds. */
+    public <T> Request<T> build(CompletableFuture<T> result) {
+        require(!links.isEmpty(), "a chain needs at least one call");
+        ended = true;
+        Kind kind = Kind.CHANGE;
+        byte[][] operations = new byte[links.size()][];
+        RuntimeException refusal = null;
+        long bytes = 0;
+        for (int i = 0; i < operations.length; i++) {
+            Request<?> link = links.get(i);
+            link.collected = false;
+            operations[i] = link.operation;
+            bytes += link.operation.length + HEADER_BYTES + engine.clientNameBytes();
+            kind = link.kind == Kind.WAIT ? Kind.WAIT : kind;
+            refusal = refusal == null ? link.failure : refusal;
+        }
+        Request<T> request = Request.chain(engine, options, kind, links, new Chain(operations), ignored -> {
+            require(result.isDone(), "a chain must return the future of one of its calls, or one derived from them");
+            return result.join();
+        });
+        request.failure = refusal == null ? sizeRefusal(bytes) : refusal;
+        return request;
+    }
+
+    /** The code that was making the calls threw, so none is sent. */
+    public void abandon(Throwable cause) {
+        ended = true;
+        links.forEach(link -> link.failAsLink(cause));
+    }
+
+    private @Nullable DidNotHappenException sizeRefusal(long bytes) {
+        if (links.size() <= Limits.MAX_CHAIN_CALLS && bytes <= Limits.MAX_PAYLOAD_BYTES) {
+            return null;
+        }
+        return new DidNotHappenException(
+                Status.TOO_LARGE,
+                "a chain of " + links.size() + " calls and " + bytes + " bytes is over the limit of "
+                        + Limits.MAX_CHAIN_CALLS + " calls or " + Limits.MAX_PAYLOAD_BYTES + " bytes");
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalStateException(message);
+        }
+    }
+}
