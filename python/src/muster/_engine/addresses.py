@@ -23,6 +23,10 @@ class Addresses:
         if self._nodes != "only-given":
             self._known = tuple(dict.fromkeys([*self._given, welcomer, *others]))
 
+    def are_many(self) -> bool:
+        """More than a group's replicas, so that the cluster may well serve with two of them silent."""
+        return len(self._known) > 3
+
     def has_choice(self) -> bool:
         return len(self._known) > 1
 

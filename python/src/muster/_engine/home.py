@@ -17,6 +17,9 @@ if TYPE_CHECKING:
     from .engine import Engine
 
 _HEDGE_AFTER = 0.4
+#: What took one node of many may have taken others, and the extra handshakes are spread thinly.
+_QUICK_HEDGE_AFTER = 0.1
+_QUICK_HEDGES = 5
 _ATTEMPT_LIMIT = 10.0
 _STABLE_AFTER = 1.0
 #: How long a move that is not urgent waits for a moment when no call would have to be sent again.
@@ -45,6 +48,7 @@ class Home:
         self._ever_welcomed = False
         self._told_to_move = False
         self._setbacks = 0
+        self._quick_hedges_left = 0
         self._next_attempt_at = -NEVER
         self._last_problem = "no node has answered yet"
 
@@ -159,6 +163,7 @@ class Home:
         self._attempts.remove(channel)
         self.close()
         self.current = channel
+        self._quick_hedges_left = _QUICK_HEDGES if self._addresses.are_many() else 0
         self._told_to_move = False
         self._next_attempt_at = -NEVER
 
@@ -177,7 +182,11 @@ class Home:
     def _open(self, address: str, now: float) -> None:
         if len(self._attempts) == _MAX_ATTEMPTS:
             self._close(self._attempts[0])
-        self._next_attempt_at = now + _HEDGE_AFTER * (1 << len(self._attempts)) * (1000 + draw(250)) / 1000
+        hedge = _HEDGE_AFTER * (1 << len(self._attempts))
+        if self._quick_hedges_left > 0 and self._needs_node():
+            self._quick_hedges_left -= 1
+            hedge = _QUICK_HEDGE_AFTER
+        self._next_attempt_at = now + hedge * (1000 + draw(250)) / 1000
         channel = Channel(address, self._engine, now)
         channel.send(frames.hello(self._engine.settings.token))
         self._attempts.append(channel)

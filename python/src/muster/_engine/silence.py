@@ -7,7 +7,7 @@ from .channel import Channel
 from .timing import NEVER
 
 _PING_AFTER = 0.2
-_PATIENCE = 0.55
+_PATIENCE = 0.45
 #: A node that has no stand-in gets this many times the usual patience.
 _LENIENCE = 4
 _AFTER_OWN_PAUSE = 0.15

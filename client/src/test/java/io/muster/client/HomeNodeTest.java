@@ -48,10 +48,10 @@ class HomeNodeTest {
     }
 
     @Test
-    void s3_aSilentNodeIsLeftAfter550Millis() {
+    void s3_aSilentNodeIsLeftAfter450Millis() {
         Connection home = waitOn(muster);
         cluster.silent.add(home.address);
-        cluster.run(549);
+        cluster.run(449);
         assertThat(cluster.connections).hasSize(1);
         cluster.run(1);
         assertThat(cluster.next().connection().address).isNotEqualTo(home.address);
@@ -60,6 +60,17 @@ class HomeNodeTest {
         for (int i = 0; i < 20; i++) {
             assertThat(waitOn(threeNodes().build(cluster)).address).isNotEqualTo(home.address);
         }
+    }
+
+    @Test
+    void s3_severalSilentNodesOfManyCostATenthOfASecondEach() {
+        cluster.listed = List.of("a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1");
+        waitOn(muster);
+        cluster.run(1000);
+        String survivor = muster.node().orElseThrow().equals("e:1") ? "d:1" : "e:1";
+        cluster.listed.stream().filter(node -> !node.equals(survivor)).forEach(cluster.silent::add);
+        cluster.run(450 + 5 * 125);
+        assertThat(muster.node()).contains(survivor);
     }
 
     @Test

@@ -194,18 +194,29 @@ final class Router {
         if (known && route.doubtedSince == 0) {
             ask(route.primary, route);
         } else {
-            Stream.of(route.voters.stream(), map.nodesOf(route.group).stream(), Stream.of(route.primary))
-                    .flatMap(nodes -> nodes)
-                    .filter(node -> node != Replica.NOBODY)
-                    .distinct()
-                    .forEach(node -> ask(node, route));
+            replicasOf(route).forEach(node -> ask(node, route));
         }
         if (route.doubtedSince == 0) {
             route.doubtedSince = now;
-        } else if (now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis) {
-            // Nobody says that the group is down, so it is probably this node that is cut off from it.
-            relays.tellAll(relay -> relay.moveOnFrom(route.group, giveUpMillis));
         }
+        if (now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis || hearsNoReplicaOf(route)) {
+            // Nobody says that the group is down, so it is probably this node that is cut off from it.
+            relays.tellAll(relay -> relay.moveOnFrom(route.group, SEARCH_EVERY_MILLIS));
+        }
+    }
+
+    /** True a little before the others elect a primary, so that this node's clients are with them by then. */
+    private boolean hearsNoReplicaOf(Route route) {
+        List<Integer> others = replicasOf(route).filter(node -> node != self).toList();
+        return !others.isEmpty()
+                && others.stream().allMatch(node -> peers.unansweredMillis(node) >= giveUpMillis * 4 / 5);
+    }
+
+    private Stream<Integer> replicasOf(Route route) {
+        return Stream.of(route.voters.stream(), map.nodesOf(route.group).stream(), Stream.of(route.primary))
+                .flatMap(nodes -> nodes)
+                .filter(node -> node != Replica.NOBODY)
+                .distinct();
     }
 
     private void ask(int node, Route route) {

@@ -8,7 +8,9 @@ import java.util.stream.Collectors;
 
 /** Steers the groups that this node is primary of towards the map, and tells the directory when one gets there. */
 final class Primaries {
-    private static final long CALM_MILLIS = 1_000;
+    /** Outlasts the dials and retransmissions that other nodes began while the preferred node was cut off. */
+    private static final long CALM_MILLIS = 2_000;
+
     private static final long MAX_CALM_MILLIS = 64_000;
     private static final long REPORT_AGAIN_MILLIS = 500;
 

@@ -184,7 +184,7 @@ public final class Leader {
             feeds.forEach(this::heartbeat);
         }
         long majorityHeardAt = quorum(now, feed -> feed.supportedAt);
-        return now - majorityHeardAt < 2 * state.timing.electionMillis()
+        return now - majorityHeardAt < state.timing.electionMillis()
                 && state.committedMembership().has(state.self);
     }
 
@@ -324,8 +324,9 @@ public final class Leader {
                 feeds.add(new Feed(node, log.lastIndex(), state.host.now()));
             }
         }
-        // A learner's support counts only once it has seen its promotion.
-        feeds.stream().filter(feed -> !voterFeeds.contains(feed)).forEach(feed -> feed.supportedAt = state.host.now());
+        // A first answer takes a round trip, and a learner's support counts only once it has seen its promotion.
+        long firstAnswerDue = state.host.now() + state.timing.electionMillis();
+        feeds.stream().filter(feed -> !voterFeeds.contains(feed)).forEach(feed -> feed.supportedAt = firstAnswerDue);
         voterFeeds.clear();
         feeds.stream().filter(feed -> membership.isVoter(feed.node)).forEach(voterFeeds::add);
         selfVotes = membership.isVoter(state.self);

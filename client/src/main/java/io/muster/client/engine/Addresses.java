@@ -40,6 +40,11 @@ final class Addresses {
         return known.size() > 1;
     }
 
+    /** More than a group's replicas, so that the cluster may well serve with two of them silent. */
+    boolean areMany() {
+        return known.size() > 3;
+    }
+
     /** Nodes may list addresses that cannot be reached from here, so after one of those fails a given one is next. */
     void couldNotReach(String address, long now) {
         suspects.of(address).suspect(now);

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Home {
     private static final long HEDGE_AFTER = 400 * MILLIS;
+    /** What took one node of many may have taken others, and the extra handshakes are spread thinly. */
+    private static final long QUICK_HEDGE_AFTER = 100 * MILLIS;
+
+    private static final int QUICK_HEDGES = 5;
     private static final long SAME_NODE_HEDGE_AFTER = 1500 * MILLIS;
     private static final long ATTEMPT_LIMIT = 10 * SECONDS;
     private static final long STABLE_AFTER = 1 * SECONDS;
@@ -42,6 +46,7 @@ final class Home {
     private boolean everWelcomed;
     private boolean toldToMove;
     private int setbacks;
+    private int quickHedgesLeft;
     private long nextAttemptAt = Long.MIN_VALUE;
     private String lastProblem = "no node has answered yet";
 
@@ -230,6 +235,7 @@ final class Home {
         close();
         current = channel;
         toldToMove = false;
+        quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;
         nextAttemptAt = Long.MIN_VALUE;
         silence.reset();
     }
@@ -273,6 +279,10 @@ final class Home {
             attempts.remove(0).close();
         }
         long hedge = HEDGE_AFTER << attempts.size();
+        if (quickHedgesLeft > 0 && needsNode()) {
+            quickHedgesLeft--;
+            hedge = QUICK_HEDGE_AFTER;
+        }
         nextAttemptAt = now + hedge + environment.random().nextLong(hedge / 4);
         Channel channel = new Channel(address, suspects.of(address), engine, this, environment, now);
         attempts.add(channel);

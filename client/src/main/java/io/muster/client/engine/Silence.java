@@ -10,7 +10,7 @@ final class Silence {
     static final int LENIENCE = 4;
 
     private static final long PING_AFTER = 200 * MILLIS;
-    private static final long PATIENCE = 550 * MILLIS;
+    private static final long PATIENCE = 450 * MILLIS;
     private static final long AFTER_OWN_PAUSE = 150 * MILLIS;
     private static final long ALARM_FORGOTTEN_AFTER = 5 * SECONDS;
     private static final int MAX_ALARMS = 5;

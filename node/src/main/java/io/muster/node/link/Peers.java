@@ -35,6 +35,7 @@ public final class Peers {
         final Map<Lane, Outbox> outboxes = new EnumMap<>(Lane.class);
         long heardAt = -1;
         long unansweredSince;
+        long resetAt;
     }
 
     private static final class Outbox {
@@ -100,10 +101,16 @@ public final class Peers {
     /** Closes the links to a peer that has owed an answer for this long, so that their next use opens fresh ones. */
     public void giveUpOn(int node, long silentMillis) {
         Peer peer = peer(node);
-        if (peer.unansweredSince != 0 && clock.now() - peer.unansweredSince >= silentMillis && node != self) {
-            peer.unansweredSince = clock.now();
+        if (unansweredMillis(node) >= silentMillis && clock.now() - peer.resetAt >= silentMillis && node != self) {
+            peer.resetAt = clock.now();
             network.reset(node);
         }
+    }
+
+    /** For how long the peer has owed an answer and said nothing. */
+    public long unansweredMillis(int node) {
+        long since = peer(node).unansweredSince;
+        return since == 0 ? 0 : clock.now() - since;
     }
 
     public void flush() {
