@@ -101,6 +101,15 @@ public final class BenchOptions {
     @Option(names = "--bulk", paramLabel = "N", description = "Adds N streams of 1 MiB merges, reported apart.")
     private int bulk;
 
+    @Option(names = "--even", description = "For spread: draws every counter equally often.")
+    private boolean even;
+
+    @Option(
+            names = "--record",
+            description =
+                    "Keeps every call, and checks the whole fleet's record at the end. Needs about 500 bytes a call.")
+    private boolean record;
+
     @Option(
             names = "--part",
             paramLabel = "I/N",
@@ -135,6 +144,9 @@ public final class BenchOptions {
         requireOnlyFor("--bytes", bytes != null, Kind.ROUND, Kind.METHODS);
         requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
+        requireOnlyFor("--even", even, Kind.SPREAD);
+        requireOnlyFor("--record", record, Kind.MIX, Kind.HOT, Kind.SPREAD);
+        require(!record || bulk == 0, "--record cannot keep the calls of --bulk");
         require(kind != Kind.METHODS || (parts() == 1 && bulk == 0), "methods takes neither --part nor --bulk");
     }
 
@@ -156,7 +168,7 @@ public final class BenchOptions {
     public String shape() {
         return "%s --workers %d --connections %d --rate %d --objects %d --bytes %d --parked %d --bulk %d in %d parts"
                         .formatted(kind, workers, connections(), rate(), objects(), bytes(), parked, bulk, parts())
-                + " for " + warmup + " + " + seconds() + " s";
+                + " for " + warmup + " + " + seconds() + " s" + (even ? " --even" : "") + (record ? " --record" : "");
     }
 
     public Kind kind() {
@@ -206,6 +218,14 @@ public final class BenchOptions {
     /** More than a run can take, loading and checking included. */
     public Duration lifetime() {
         return Duration.ofSeconds((long) (warmup + seconds())).plus(deadline()).plusHours(2);
+    }
+
+    public boolean even() {
+        return even;
+    }
+
+    public boolean record() {
+        return record;
     }
 
     public int parked() {

@@ -28,6 +28,9 @@ class BenchTest {
             3, hot --rate 3000
             1, spread --objects 1000
             2, spread --objects 1000 --connections 2
+            2, spread --objects 1000 --even
+            1, mix --objects 50 --rate 5000 --parked 10 --record
+            3, mix --objects 50 --rate 0 --parked 10 --record
             1, barrier
             2, barrier
             1, churn
@@ -64,6 +67,10 @@ class BenchTest {
             1, mix --objects 50 --rate 0 --workers 1, STALE, c,   0, earlier answers require
             1, hot --parked 3,             EARLY,       parked,   0, before the last one
             1, hot --parked 3,             WRONG_ROUND, parked,   0, released in round 1
+            2, hot --record,               REPEATED,    c,        3, handed out twice:
+            2, hot --record,               DOUBLED,     c,        3, no counter value is skipped
+            2, mix --objects 50 --rate 0 --record, ALTERED, m,    3, a total holds every
+            2, hot --parked 3 --record,    EARLY,       parked,   0, until all parties have arrived
             1, hot --bulk 1,               ALTERED,     bulk,     0, not the sum
             1, round,                      DOUBLED,     indices,  3, outside its round
             1, round,                      REPEATED,    indices,  3, twice
@@ -95,6 +102,8 @@ class BenchTest {
             2, spread --objects 1000,      UNKNOWN_APPLIED, c
             1, mix --objects 50 --rate 0,  UNKNOWN_APPLIED, m
             2, mix --objects 50 --rate 0,  UNKNOWN_DROPPED, m
+            2, mix --objects 50 --rate 0 --record, UNKNOWN_APPLIED, m
+            2, hot --record,               UNKNOWN_DROPPED, c
             1, round,                      UNKNOWN_APPLIED, stats
             1, churn,                      UNKNOWN_DROPPED, c
             """)

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The processes that share a run, called parts. They talk only through the store, and compare no clocks. Part 0 leads.
@@ -89,7 +90,31 @@ public final class Fleet {
         caller.await("fleet/leave", parts, patience).exceptionally(_ -> 0L).join();
     }
 
-    private List<Object> exchange(String topic, Object message) {
+    /** Leaves bytes for one other part. Each pair of parts may do this once. */
+    void send(int other, List<byte[]> chunks) {
+        String parcel = parcel(part, other);
+        for (int i = 0; i < chunks.size(); i++) {
+            caller.post(parcel + "/" + i, chunks.get(i)).join();
+        }
+        caller.post(parcel, (long) chunks.size()).join();
+    }
+
+    List<byte[]> receive(int other) {
+        String parcel = parcel(other, part);
+        return LongStream.range(0, (Long) caller.awaitPost(parcel).join())
+                .mapToObj(i -> (byte[]) caller.awaitPost(parcel + "/" + i).join())
+                .toList();
+    }
+
+    private static String parcel(int from, int to) {
+        return "fleet/parcel/" + from + "/" + to;
+    }
+
+    /** Gives every part the messages of all, in order. */
+    List<Object> exchange(String topic, Object message) {
+        if (isAlone()) {
+            return List.of(message);
+        }
         caller.post("fleet/" + topic + "/" + part, message).join();
         List<CompletableFuture<Object>> messages = IntStream.range(0, parts)
                 .mapToObj(other -> caller.awaitPost("fleet/" + topic + "/" + other))

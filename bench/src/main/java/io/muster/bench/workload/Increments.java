@@ -4,8 +4,9 @@ import io.muster.bench.check.CheckedCounters;
 import io.muster.bench.check.Ledger;
 import java.util.List;
 import java.util.function.IntSupplier;
+import org.apache.commons.rng.UniformRandomProvider;
 
-/** The hot and spread workloads: adding one to counters drawn by Zipf, of which hot has only one. */
+/** The hot and spread workloads: adding one to counters drawn by Zipf or evenly, of which hot has only one. */
 final class Increments extends IndependentCalls {
     private final CheckedCounters counters;
 
@@ -16,7 +17,9 @@ final class Increments extends IndependentCalls {
 
     @Override
     Traffic newTraffic() {
-        IntSupplier counter = Zipf.below(counters.size(), run.newRandom());
+        UniformRandomProvider random = run.newRandom();
+        IntSupplier counter =
+                run.options().even() ? () -> random.nextInt(counters.size()) : Zipf.below(counters.size(), random);
         return (caller, completion) -> counters.increment(caller, counter.getAsInt(), completion);
     }
 

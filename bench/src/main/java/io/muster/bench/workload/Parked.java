@@ -45,7 +45,7 @@ final class Parked implements Workload {
     @Override
     public void audit(Summary own) {
         if (run.fleet().leads()) {
-            arrive(run.fleet().caller());
+            arrive(run.sweepers().getFirst());
         }
         long deadlineMillis = run.options().deadline().toMillis();
         waits.stream()

@@ -3,6 +3,8 @@ package io.muster.bench.workload;
 import io.muster.bench.BenchOptions;
 import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Window;
+import io.muster.bench.record.Tape;
+import io.muster.bench.record.TapedCaller;
 import io.muster.bench.store.Caller;
 import io.muster.bench.store.Site;
 import java.io.PrintWriter;
@@ -10,10 +12,12 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.commons.rng.UniformRandomProvider;
+import org.jspecify.annotations.Nullable;
 
 /** What the workloads of one part share. Closes every connection that was opened through it. */
 public final class Run implements AutoCloseable {
@@ -29,6 +33,8 @@ public final class Run implements AutoCloseable {
     private final Findings findings = new Findings();
     private final Queue<Caller> opened = new ConcurrentLinkedQueue<>();
     private final List<Caller> sweepers;
+    private final @Nullable Tape tape;
+    private final AtomicInteger tapedClients = new AtomicInteger();
     private List<Caller> workers = List.of();
 
     public Run(Site site, BenchOptions options, PrintWriter log) {
@@ -38,6 +44,7 @@ public final class Run implements AutoCloseable {
         window = new Window(log, options.progress());
         fleet = new Fleet(keep(site.connect()), options);
         random = new SplittableRandom(fleet.seed() + ((long) options.part() << Integer.SIZE));
+        tape = options.record() ? new Tape(options.parts()) : null;
         sweepers = connect(IntStream.range(0, SWEEPERS));
     }
 
@@ -55,6 +62,11 @@ public final class Run implements AutoCloseable {
 
     public Findings findings() {
         return findings;
+    }
+
+    @Nullable
+    Tape tape() {
+        return tape;
     }
 
     Site site() {
@@ -87,7 +99,11 @@ public final class Run implements AutoCloseable {
     }
 
     List<Caller> connect(IntStream numbers) {
-        return connect(numbers, _ -> site.connect());
+        return connect(
+                numbers,
+                _ -> tape == null
+                        ? site.connect()
+                        : new TapedCaller(site.connect(), tape, tapedClients::getAndIncrement));
     }
 
     List<Caller> connect(IntStream numbers, IntFunction<Caller> connector) {

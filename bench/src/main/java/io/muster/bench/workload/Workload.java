@@ -2,6 +2,7 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
+import io.muster.bench.record.Tape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,10 @@ public interface Workload {
         }
         if (run.options().bulk() > 0) {
             all.add(new Bulk(run));
+        }
+        Tape tape = run.tape();
+        if (tape != null) {
+            all.add(new Recording(run, tape));
         }
         return all;
     }

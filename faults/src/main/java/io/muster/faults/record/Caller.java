@@ -1,7 +1,6 @@
 package io.muster.faults.record;
 
 import io.muster.client.Muster;
-import io.muster.client.MusterException;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import java.time.Duration;
@@ -36,8 +35,8 @@ public final class Caller implements AutoCloseable {
         String identity = step == null ? null : name + "/" + step;
         long sent = recorder.begin();
         return submit(request, step != null).handle((value, failure) -> {
-            Exchange exchange =
-                    new Exchange(name, probe, identity, request, sent, recorder.now(), resultOf(value, failure));
+            Exchange exchange = new Exchange(
+                    name, probe, identity, request, sent, recorder.now(), Exchange.resultOf(value, failure));
             recorder.end(exchange);
             return exchange;
         });
@@ -67,13 +66,5 @@ public final class Caller implements AutoCloseable {
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    private static Result resultOf(@Nullable Object value, @Nullable Throwable failure) {
-        return switch (failure) {
-            case null -> Result.ok(value);
-            case MusterException refusal -> Result.error(refusal.status());
-            default -> Result.NO_ANSWER;
-        };
     }
 }

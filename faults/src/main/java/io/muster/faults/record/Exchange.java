@@ -1,10 +1,12 @@
 package io.muster.faults.record;
 
+import io.muster.client.MusterException;
 import io.muster.protocol.Status;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,16 @@ public record Exchange(
         Result result) {
     private static final Set<Status> OBJECTS_ANSWERS =
             EnumSet.of(Status.OK, Status.FAILED, Status.WAIT_LIMIT, Status.DELETED, Status.ABORTED);
+
+    /** What a future of the client library ended with. */
+    public static Result resultOf(@Nullable Object value, @Nullable Throwable failure) {
+        return switch (failure) {
+            case null -> Result.ok(value);
+            case CompletionException wrapper when wrapper.getCause() != null -> resultOf(value, wrapper.getCause());
+            case MusterException refusal -> Result.error(refusal.status());
+            default -> Result.NO_ANSWER;
+        };
+    }
 
     public boolean isOk() {
         return result.isOk();
