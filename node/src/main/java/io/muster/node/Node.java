@@ -36,14 +36,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A whole node, with no sockets, threads or clocks of its own. One thread owns it: that thread hands it packets and
- * runs its tasks, and calls {@link #turn()} after each batch of them and at least every {@link #tickMillis()}.
+ * runs its tasks, and calls {@link #turn()} after each batch of them and no later than {@link #millisUntilTick()} says.
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-    private static final long TICK_MILLIS = 10;
-    private static final long RESTING_TICK_MILLIS = 50;
-    private static final long REST_AFTER_MILLIS = 2000;
     /** A node that hears no peer for this long after its start goes by its own cluster time. */
     private static final long START_ALONE_MILLIS = 1000;
 
@@ -59,6 +56,7 @@ public final class Node {
     private final NodeSettings settings;
     private final Surroundings outside;
     private final NodeClock clock;
+    private final Ticker ticker;
     private final Peers peers;
     private final Junctions junctions;
     private final CatchUp catchUp = new CatchUp();
@@ -78,8 +76,7 @@ public final class Node {
     private boolean stopping;
     private boolean sheddingClients;
     private boolean hadInput;
-    private long nextTickAt;
-    private long stirredAt;
+
     private long writtenAtLastTick;
     private long nextHousekeepingAt;
     private long lastNeededAt;
@@ -91,13 +88,14 @@ public final class Node {
         id = seat.node();
         map = seat.map();
         clock = new NodeClock(outside.nanoClock());
+        ticker = new Ticker(clock, settings);
         peers = new Peers(
                 id,
                 outside.network(),
                 clock,
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
-        junctions = new Junctions(id, peers, clock);
+        junctions = new Junctions(id, peers, clock, settings.directNodes());
         relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
         postbox = new Postbox(id, junctions, relays, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);
@@ -109,6 +107,7 @@ public final class Node {
                 outside.store(),
                 outside.states(),
                 peers,
+                junctions,
                 postbox,
                 condition,
                 group -> map().nodesOf(group)));
@@ -116,7 +115,7 @@ public final class Node {
         systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
         fencing = new Fencing(outside.states(), systemCalls);
         groups.load(contents);
-        startedAt = stirredAt = clock.now();
+        startedAt = clock.now();
         serving = map.servingAddresses().size() == 1 && !groups.all().isEmpty();
         housekeeper =
                 new Housekeeper(new Housekeeping(), map, settings.housekeeping(), outside.random(), outside.self());
@@ -141,6 +140,7 @@ public final class Node {
 
     /** Takes a packet from a peer. The array is kept, and must not change. */
     public void receive(int peer, byte[] packet) {
+        clock.advance();
         peers.heardFrom(peer);
         try {
             ByteReader in = new ByteReader(packet);
@@ -159,7 +159,8 @@ public final class Node {
 
     /** A link to the peer broke or could not be opened, so packets may have been lost. */
     public void linkClosed(int peer) {
-        stirredAt = clock.now();
+        stir();
+        junctions.onLinkClosed(peer);
         groups.onLinkClosed(peer);
         router.onLinkClosed(peer);
     }
@@ -167,7 +168,7 @@ public final class Node {
     /** Steps the groups that have work, then writes the log once and each link once. Returns whether work is left. */
     public boolean turn() {
         clock.advance();
-        if (clock.now() >= nextTickAt) {
+        if (ticker.takeDue()) {
             tick(clock.now());
         }
         // In order of who is waiting: disks and peers for entries, then callers for results. Nobody waits for backups.
@@ -185,16 +186,18 @@ public final class Node {
         hadInput = false;
         outside.store().flush();
         peers.flush();
+        clock.expectSleep(millisUntilTick());
         return more;
     }
 
-    /** A node that has had only heartbeats and gossip for a while ticks less often, as waking is most of its cost. */
-    public long tickMillis() {
-        return stopping || clock.now() - stirredAt < REST_AFTER_MILLIS ? TICK_MILLIS : RESTING_TICK_MILLIS;
+    /** Any turn may bring the next tick forward. */
+    public long millisUntilTick() {
+        return Math.max(1, ticker.nextAt() - clock.now());
     }
 
     /** Hands over this node's primaries and sends its clients elsewhere. */
     public void beginShutdown() {
+        stir();
         stopping = true;
         condition.stop();
     }
@@ -251,7 +254,7 @@ public final class Node {
     /** The peer that brought a message is its sender, or a junction. */
     private void dispatch(int peer, int broughtBy, Topic topic, ByteReader in) {
         if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING) {
-            stirredAt = clock.now();
+            ticker.stir();
         }
         switch (topic) {
             case REPLICATION -> {
@@ -263,16 +266,23 @@ public final class Node {
                 int group = in.natural();
                 Envelopes.Kind kind = Envelopes.Kind.read(in);
                 int length = in.count();
-                junctions.noteCalls(peer, broughtBy);
+                junctions.noteRequest(peer, broughtBy);
                 groups.onCalls(peer, group, kind, in.array(), in.skip(length), length);
             }
             case REPLIES -> {
                 int relay = in.natural();
                 int length = in.count();
+                junctions.noteAnswer(peer, broughtBy);
                 relays.deliver(relay, in.array(), in.skip(length), length);
             }
-            case WHO_LEADS -> groups.onWhoLeads(peer, in.natural());
-            case LEADERSHIP -> router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
+            case WHO_LEADS -> {
+                junctions.noteRequest(peer, broughtBy);
+                groups.onWhoLeads(peer, in.natural());
+            }
+            case LEADERSHIP -> {
+                junctions.noteAnswer(peer, broughtBy);
+                router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
+            }
             case SNAPSHOT_CHUNK -> groups.onSnapshotChunk(peer, in);
             case SNAPSHOT_ACK -> groups.onSnapshotAck(peer, in);
             case DIGEST -> groups.onDigest(peer, in.natural(), in.varint(), in.i64());
@@ -289,13 +299,18 @@ public final class Node {
         }
     }
 
+    /** The clock stands still between turns, which may be long apart at rest. */
+    private void stir() {
+        clock.advance();
+        ticker.stir();
+    }
+
     private void tick(long now) {
         fencing.tick();
-        if (outside.store().written() != writtenAtLastTick) {
+        if (outside.store().written() != writtenAtLastTick || stopping || housekeeper.isPlanning()) {
             writtenAtLastTick = outside.store().written();
-            stirredAt = now;
+            ticker.stir();
         }
-        nextTickAt = (now / tickMillis() + 1) * tickMillis();
         groups.tick();
         boolean catchingUp = serving && catchUp.goesOn(groups.isAnyFarBehind(), now);
         condition.setCatchingUp(catchingUp);
@@ -366,7 +381,7 @@ public final class Node {
         public void forward(byte[] sections) {
             outside.nodeThread().execute(() -> {
                 hadInput = true;
-                stirredAt = clock.now();
+                stir();
                 router.forward(sections);
             });
         }

@@ -14,6 +14,7 @@ import io.muster.state.GroupStates;
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
  * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
+ * @param directNodes up to this many nodes, calls go straight to their primary, as a junction costs more than it saves
  */
 public record NodeSettings(
         Timing timing,
@@ -24,6 +25,7 @@ public record NodeSettings(
         long diskReserveBytes,
         long auditMillis,
         long forgetAfterMillis,
+        int directNodes,
         HousekeepingSettings housekeeping) {
 
     public static NodeSettings defaults(long memoryBytes) {
@@ -36,6 +38,7 @@ public record NodeSettings(
                 256 << 20,
                 60_000,
                 GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
+                100,
                 HousekeepingSettings.defaults());
     }
 
@@ -49,6 +52,7 @@ public record NodeSettings(
                 diskReserveBytes,
                 auditMillis,
                 forgetAfterMillis,
+                directNodes,
                 housekeeping);
     }
 
@@ -62,6 +66,7 @@ public record NodeSettings(
                 diskReserveBytes,
                 auditMillis,
                 forgetAfterMillis,
+                directNodes,
                 value);
     }
 }

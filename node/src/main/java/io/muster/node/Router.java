@@ -4,11 +4,9 @@ import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
-import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.placement.ClusterMap;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.replication.Replica;
 import io.muster.replication.Timing;
 import io.muster.state.Slots;
@@ -109,10 +107,7 @@ final class Router {
             if (route.primary == self) {
                 local.accept(self, route.group, kind, sections, offset, length);
             } else if (route.primary != Replica.NOBODY) {
-                ByteWriter out = kind.isRepeat()
-                        ? peers.begin(route.primary, Peers.laneFor(length), Topic.CALLS)
-                        : junctions.beginCalls(route.primary, length);
-                out.raw(sections, start, in.position() - start);
+                junctions.beginCalls(route.primary, length).raw(sections, start, in.position() - start);
             } else {
                 check(route);
             }
@@ -126,6 +121,9 @@ final class Router {
     }
 
     void onLeadership(int from, int group, Leadership news) {
+        if (junctions.takeChange(from)) {
+            resendAllTo(from);
+        }
         Route route = route(group);
         if (news.term() >= route.term && !news.voters().isEmpty()) {
             route.voters = news.voters();
@@ -192,9 +190,9 @@ final class Router {
         }
         route.askedAt = now;
         if (known && route.doubtedSince == 0) {
-            ask(route.primary, route);
+            junctions.askWhoLeads(route.primary, route.group);
         } else {
-            replicasOf(route).forEach(node -> ask(node, route));
+            replicasOf(route).forEach(node -> junctions.askWhoLeads(node, route.group));
         }
         if (route.doubtedSince == 0) {
             route.doubtedSince = now;
@@ -219,8 +217,12 @@ final class Router {
                 .distinct();
     }
 
-    private void ask(int node, Route route) {
-        peers.ask(node, Lane.CONTROL, Topic.WHO_LEADS).varint(route.group);
+    private void resendAllTo(int node) {
+        for (Route route : routes.values()) {
+            if (route.primary == node) {
+                relays.tellAll(relay -> relay.resend(route.group));
+            }
+        }
     }
 
     private void learnGroups(int[] ids) {

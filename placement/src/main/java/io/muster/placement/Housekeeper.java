@@ -48,7 +48,7 @@ public final class Housekeeper {
         lookout = new Lookout(node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
     }
 
-    /** Call every 20 to 50 ms. */
+    /** Call it at least once a pulse, and every 20 to 50 ms while {@link #isPlanning()}. */
     public void tick() {
         long now = node.nowMillis();
         boolean looking = now >= nextLookMillis;
@@ -73,6 +73,10 @@ public final class Housekeeper {
         } catch (MalformedException e) {
             LOG.warn("ignored a housekeeping message from node {}: {}", peer, e.getMessage());
         }
+    }
+
+    public boolean isPlanning() {
+        return steward != null && steward.isPlanning();
     }
 
     /** Whether this node has been drained and removed from the cluster, and should stop. */

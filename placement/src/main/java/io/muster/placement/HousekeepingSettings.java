@@ -43,7 +43,7 @@ public record HousekeepingSettings(
     }
 
     /** How often a node greets its neighbours and repeats its suspicions. */
-    long pulseMillis() {
+    public long pulseMillis() {
         return Math.min(1_000, graceMillis / 10);
     }
 

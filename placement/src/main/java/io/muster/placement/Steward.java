@@ -52,6 +52,10 @@ final class Steward {
         }
     }
 
+    boolean isPlanning() {
+        return planner.isDrafting();
+    }
+
     private void publish(@Nullable Object changes, long appliedIndex) {
         if (changes instanceof byte[] bytes) {
             readAtIndex = appliedIndex;

@@ -27,9 +27,11 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGeneratorFactory;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +49,7 @@ public final class Server implements PeerNetwork.Receiver {
     private final Security security;
     private final CompletableFuture<Void> removed = new CompletableFuture<>();
     private final CompletableFuture<Void> readyToStop = new CompletableFuture<>();
+    private @Nullable ScheduledFuture<?> alarm;
     private boolean stopping;
 
     private Server(
@@ -167,7 +170,6 @@ public final class Server implements PeerNetwork.Receiver {
         }
         peers.deliverTo(this);
         nodeThread.afterEachBatch(this::turn);
-        keepTicking();
         nodeThread.start();
         threads.forEach(EventThread::start);
         return relays;
@@ -189,12 +191,18 @@ public final class Server implements PeerNetwork.Receiver {
         return host;
     }
 
-    private void keepTicking() {
-        nodeThread.after(node.tickMillis(), this::keepTicking);
+    private void wakeWithin(long millis) {
+        if (alarm == null || alarm.isDone() || alarm.getDelay(TimeUnit.MILLISECONDS) > millis) {
+            if (alarm != null) {
+                alarm.cancel(false);
+            }
+            alarm = nodeThread.after(millis, () -> {});
+        }
     }
 
     private boolean turn() {
         boolean again = node.turn();
+        wakeWithin(node.millisUntilTick());
         if (stopping && node.isReadyToStop()) {
             readyToStop.complete(null);
         }

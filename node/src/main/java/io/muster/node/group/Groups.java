@@ -1,8 +1,6 @@
 package io.muster.node.group;
 
-import io.muster.node.Lane;
 import io.muster.node.link.Leadership;
-import io.muster.node.link.Topic;
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
@@ -299,8 +297,7 @@ public final class Groups {
     }
 
     void sendLeadership(int node, int id, Leadership leadership) {
-        leadership.write(
-                services.peers().begin(node, Lane.CONTROL, Topic.LEADERSHIP).varint(id));
+        services.junctions().tellLeadership(node, id, leadership);
     }
 
     void onNewPrimary(Group group) {

@@ -1,6 +1,7 @@
 package io.muster.node.group;
 
 import io.muster.node.NodeSettings;
+import io.muster.node.link.Junctions;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
 import io.muster.state.GroupState;
@@ -19,6 +20,7 @@ public record Services(
         Store store,
         GroupState.Factory states,
         Peers peers,
+        Junctions junctions,
         Replies replies,
         Condition condition,
         IntFunction<List<Integer>> plannedNodes) {}

@@ -2,66 +2,89 @@ package io.muster.node.link;
 
 import io.muster.node.Lane;
 import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
-import io.muster.state.Slots;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
 
 /**
- * Gathers a large cluster's calls and replies onto few links. The nodes stand in a square, and a call goes along its
- * sender's row to the junction with its primary's column. So a node talks to twice the square root of the nodes, and a
- * hot primary gets batches rather than a packet for every call. Replies go back the way that calls last came.
+ * Gathers what a large cluster's routers and primaries say to each other onto few links, through the junctions of a
+ * {@link Square}. So a hot primary gets batches rather than a packet for every call. Answers go back the way that
+ * requests last came.
  *
- * <p>A junction may lose what it is given. Whatever a relay sends again goes directly.
+ * <p>A junction may lose what it is given. Questions of who leads go the same way as calls, so they show that: while
+ * they go unanswered the two junctions are tried in turn, and at last the direct link.
  */
 public final class Junctions {
-    /** Up to this many nodes, the extra hop costs more than it saves. */
-    private static final int DIRECT_NODES = 100;
+    private static final int NONE = -1;
+    private static final long NEXT_WAY_MILLIS = 250;
 
-    private static final long ASK_EVERY_MILLIS = 500;
-    private static final long AVOID_AFTER_MILLIS = 1000;
-    /** A parked call's reply comes long after it, when its junction may be gone. */
-    private static final long WAY_BACK_MILLIS = 1000;
+    /** Long, because a node that is merely overloaded would be dialed by every other. */
+    private static final long DIRECT_AFTER_MILLIS = 2000;
+
+    /** How long a way that brought an answer, when others did not, is kept to. */
+    private static final long DETOUR_MILLIS = 10_000;
+
+    /** After this long, an open question or the way that a request came says nothing any more. */
+    private static final long STALE_MILLIS = 1000;
 
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
-    private final Int2ObjectMap<WayBack> waysBack = new Int2ObjectOpenHashMap<>();
-    private final Int2ObjectMap<Question> questions = new Int2ObjectOpenHashMap<>();
-    private int[] square = {};
-    private int width;
-    private int ownPlace = -1;
+    private final Square square;
+    private final Int2ObjectMap<Way> ways = new Int2ObjectOpenHashMap<>();
 
-    private record WayBack(int junction, long usedAt) {}
+    /** The peers through which one node is reached. Each may be that node itself. */
+    private static final class Way {
+        int out = NONE;
+        boolean changed;
+        int back;
+        long backAt;
+        int detour;
+        long detourAt;
+        long askedAt;
+        long unansweredSince;
+    }
 
-    private record Question(long firstAskedAt, long lastAskedAt) {}
-
-    public Junctions(int self, Peers peers, NodeClock clock) {
+    /** Clusters of up to {@code directNodes} use no junctions. */
+    public Junctions(int self, Peers peers, NodeClock clock, int directNodes) {
         this.self = self;
         this.peers = peers;
         this.clock = clock;
+        square = new Square(self, peers, clock, directNodes);
     }
 
     public void useMap(ClusterMap map) {
-        square = map.members().stream()
-                .filter(member -> member.state() == Member.State.ACTIVE)
-                .mapToInt(Member::id)
-                .toArray();
-        width = (int) Math.ceil(Math.sqrt(square.length));
-        ownPlace = square.length > DIRECT_NODES ? Arrays.binarySearch(square, self) : -1;
+        square.useMap(map);
     }
 
-    /** Starts a message of calls that are being sent for the first time. */
+    public void onLinkClosed(int node) {
+        square.avoid(node);
+    }
+
     public ByteWriter beginCalls(int primary, int length) {
-        return begin(primary, junctionTo(primary), Topic.CALLS, length);
+        return begin(primary, wayOutTo(primary), Peers.laneFor(length), Topic.CALLS);
     }
 
     public ByteWriter beginReplies(int home, int length) {
-        return begin(home, wayBackTo(home), Topic.REPLIES, length);
+        return begin(home, wayBackTo(home), Peers.laneFor(length), Topic.REPLIES);
+    }
+
+    public void askWhoLeads(int node, int group) {
+        Way way = way(node);
+        if (silence(way) == 0) {
+            way.unansweredSince = clock.now();
+        }
+        way.askedAt = clock.now();
+        int next = wayOutTo(node);
+        (next == node ? peers.ask(node, Lane.CONTROL, Topic.WHO_LEADS) : begin(node, next, Lane.DATA, Topic.WHO_LEADS))
+                .varint(group);
+    }
+
+    public void tellLeadership(int node, int group, Leadership leadership) {
+        leadership.write(
+                begin(node, wayBackTo(node), Lane.CONTROL, Topic.LEADERSHIP).varint(group));
     }
 
     /** What is waiting on the links that replies to this node take. */
@@ -70,75 +93,93 @@ public final class Junctions {
         return peers.backlogBytes(home) + (junction == home ? 0 : peers.backlogBytes(junction));
     }
 
-    /** Notes the peer that brought a sender's calls, which may be the sender itself. */
-    public void noteCalls(int sender, int peer) {
-        if (sender != peer) {
-            waysBack.put(sender, new WayBack(peer, clock.now()));
-        } else if (!waysBack.isEmpty()) {
-            waysBack.remove(sender);
-        }
+    /** Notes the peer that brought a sender's calls or question, which may be the sender itself. */
+    public void noteRequest(int sender, int peer) {
+        Way way = way(sender);
+        way.back = peer;
+        way.backAt = clock.now();
     }
 
-    /** Reads the topic of what a junction carries, which is only ever calls or replies. */
+    /** The same for its replies, or its word on who leads. */
+    public void noteAnswer(int sender, int peer) {
+        Way way = way(sender);
+        if (silence(way) >= NEXT_WAY_MILLIS) {
+            way.detour = peer;
+            way.detourAt = clock.now();
+        }
+        way.unansweredSince = 0;
+    }
+
+    /** True once after the way to a node has changed: calls that took the old one may be lost. */
+    public boolean takeChange(int node) {
+        Way way = way(node);
+        boolean changed = way.changed;
+        way.changed = false;
+        return changed;
+    }
+
     public static Topic readCarried(ByteReader in) {
         Topic topic = Topic.read(in);
-        if (topic != Topic.CALLS && topic != Topic.REPLIES) {
-            throw new MalformedException("a junction does not carry " + topic);
-        }
-        return topic;
+        return switch (topic) {
+            case CALLS, REPLIES, WHO_LEADS, LEADERSHIP -> topic;
+            default -> throw new MalformedException("a junction does not carry " + topic);
+        };
     }
 
-    /** Passes on the calls or replies that follow in the reader. */
+    /** Passes on the message that follows in the reader. */
     public void passOn(int sender, int destination, ByteReader in) {
         int start = in.position();
-        if (readCarried(in) == Topic.CALLS) {
-            in.natural(); // Calls have two numbers before their length, and replies one.
+        Topic topic = readCarried(in);
+        in.natural(); // The group, or the relay.
+        if (topic == Topic.CALLS) {
+            in.natural();
         }
-        in.natural();
-        in.skip(in.count());
-        via(destination, sender, destination).raw(in.array(), start, in.position() - start);
+        if (topic == Topic.LEADERSHIP) {
+            Leadership.read(in);
+        } else if (topic != Topic.WHO_LEADS) {
+            in.skip(in.count());
+        }
+        ByteWriter out = topic == Topic.WHO_LEADS
+                ? peers.ask(destination, Lane.DATA, Topic.VIA)
+                : peers.begin(destination, Lane.DATA, Topic.VIA);
+        out.varint(sender).varint(destination).raw(in.array(), start, in.position() - start);
     }
 
-    private int wayBackTo(int home) {
-        WayBack way = waysBack.get(home);
-        return way != null && clock.now() - way.usedAt() < WAY_BACK_MILLIS ? way.junction() : home;
-    }
-
-    private ByteWriter begin(int destination, int junction, Topic topic, int length) {
-        Lane lane = Peers.laneFor(length);
-        return junction == destination || lane == Lane.BULK
+    private ByteWriter begin(int destination, int next, Lane lane, Topic topic) {
+        return next == destination || lane == Lane.BULK
                 ? peers.begin(destination, lane, topic)
-                : via(junction, self, destination).u8(topic.code());
+                : peers.begin(next, Lane.DATA, Topic.VIA)
+                        .varint(self)
+                        .varint(destination)
+                        .u8(topic.code());
     }
 
-    private ByteWriter via(int next, int sender, int destination) {
-        return peers.begin(next, Lane.DATA, Topic.VIA).varint(sender).varint(destination);
+    private int wayBackTo(int node) {
+        Way way = way(node);
+        return clock.now() - way.backAt < STALE_MILLIS ? way.back : square.junctionTo(node);
     }
 
-    /** The node itself if there is no junction, or none that answers. */
-    private int junctionTo(int node) {
-        int place = ownPlace < 0 ? -1 : Arrays.binarySearch(square, node);
-        if (place < 0) {
-            return node;
+    private int wayOutTo(int node) {
+        Way way = way(node);
+        int next = clock.now() - way.detourAt < DETOUR_MILLIS ? way.detour : square.junctionTo(node);
+        long silence = silence(way);
+        if (silence >= DIRECT_AFTER_MILLIS) {
+            next = node;
+        } else if (silence / NEXT_WAY_MILLIS % 2 == 1) {
+            next = square.otherJunctionTo(node, next);
         }
-        int crossing = ownPlace - ownPlace % width + place % width;
-        int junction = square[crossing < square.length ? crossing : crossing - width]; // The last row may be short.
-        return junction != self && junction != node && answers(junction) ? junction : node;
+        way.changed |= way.out != NONE && way.out != next;
+        way.out = next;
+        return next;
     }
 
-    /** Asks a quiet junction something that any node answers, and gives it the benefit of the doubt meanwhile. */
-    private boolean answers(int junction) {
-        long now = clock.now();
-        long heardAt = peers.lastHeard(junction);
-        if (now - heardAt < ASK_EVERY_MILLIS) {
-            return true;
-        }
-        Question open = questions.get(junction);
-        long silentSince = open == null || heardAt >= open.firstAskedAt() ? now : open.firstAskedAt();
-        if (open == null || now - open.lastAskedAt() >= ASK_EVERY_MILLIS) {
-            questions.put(junction, new Question(silentSince, now));
-            peers.ask(junction, Lane.DATA, Topic.WHO_LEADS).varint(Slots.DIRECTORY);
-        }
-        return now - silentSince < AVOID_AFTER_MILLIS;
+    private long silence(Way way) {
+        return way.unansweredSince == 0 || clock.now() - way.askedAt >= STALE_MILLIS
+                ? 0
+                : Math.max(1, clock.now() - way.unansweredSince);
+    }
+
+    private Way way(int node) {
+        return ways.computeIfAbsent(node, _ -> new Way());
     }
 }

@@ -11,6 +11,7 @@ public final class NodeClock {
     private static final long START_MILLIS = 1_000_000;
 
     private final LongSupplier nanoClock;
+    private long longestStepNanos = LONGEST_STEP_NANOS;
     private long lastNanos;
     private long steadyNanos;
     private volatile long now = START_MILLIS;
@@ -23,13 +24,18 @@ public final class NodeClock {
 
     public void advance() {
         long nanos = nanoClock.getAsLong();
-        steadyNanos += Math.clamp(nanos - lastNanos, 0, LONGEST_STEP_NANOS);
+        steadyNanos += Math.clamp(nanos - lastNanos, 0, longestStepNanos);
         lastNanos = nanos;
         long elapsed = START_MILLIS + steadyNanos / 1_000_000 - now;
         if (elapsed > 0) {
             now = START_MILLIS + steadyNanos / 1_000_000;
             observe(clusterTime + elapsed);
         }
+    }
+
+    /** A sleep that was meant is no pause. */
+    public void expectSleep(long millis) {
+        longestStepNanos = Math.max(LONGEST_STEP_NANOS, millis * 1_100_000);
     }
 
     /** Milliseconds for which this node has been running and not paused. */

@@ -23,7 +23,7 @@ public enum Topic {
     DIGEST,
     /** Bytes for the housekeeper. */
     HOUSEKEEPING,
-    /** Sender, destination, then a message of calls or replies on its way through one of the {@link Junctions}. */
+    /** Sender, destination, then a message to or from a router, on its way through one of the {@link Junctions}. */
     VIA;
 
     private static final List<Topic> ALL = List.of(values());

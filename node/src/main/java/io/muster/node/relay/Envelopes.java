@@ -44,10 +44,6 @@ public final class Envelopes {
             return this == READS || this == REREADS;
         }
 
-        public boolean isRepeat() {
-            return this == RETRIES || this == REREADS;
-        }
-
         @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
         public int code() {
             return ordinal();

@@ -10,7 +10,7 @@ import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +61,11 @@ public final class EventThread implements Executor {
         loop.execute(Fatal.guard(task));
     }
 
-    public Future<?> after(long delayMillis, Runnable task) {
+    public ScheduledFuture<?> after(long delayMillis, Runnable task) {
         return afterNanos(MILLISECONDS.toNanos(delayMillis), task);
     }
 
-    public Future<?> afterNanos(long delayNanos, Runnable task) {
+    public ScheduledFuture<?> afterNanos(long delayNanos, Runnable task) {
         return loop.schedule(Fatal.guard(task), delayNanos, NANOSECONDS);
     }
 

@@ -111,7 +111,7 @@ public final class RunningNode {
             world.count(machine, "graceful stop completed");
             machine.exit();
         }
-        return more ? 0 : node.tickMillis() * MILLISECOND;
+        return more ? 0 : node.millisUntilTick() * MILLISECOND;
     }
 
     void receive(Machine from, byte @Nullable [] packet) {

@@ -32,6 +32,7 @@ public final class Setup {
     double clockDrift;
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
     StoreSettings store = StoreSettings.defaults();
+    private int directNodes = node.directNodes();
     private int groups;
     private int replicas = ClusterMap.REPLICAS;
     private IntFunction<String> zones = _ -> "";
@@ -52,6 +53,7 @@ public final class Setup {
         setup.wakeDelay = dice.spread(10 * MICROSECOND, 2 * MILLISECOND);
         setup.clockDrift = dice.oneOf(0, 0, 1, 20) / 100.0;
         setup.store = new StoreSettings(dice.spread(2 << 10, 1 << 20), dice.oneOf(0, 2), dice.spread(256, 1 << 20));
+        setup.directNodes = dice.oneOf(2, setup.directNodes, setup.directNodes);
         setup.thresholds(
                 dice.spread(256, 1 << 20),
                 dice.chance(0.2) ? dice.spread(512, 64 << 10) : setup.node.queuedBytes(),
@@ -102,6 +104,7 @@ public final class Setup {
                 node.diskReserveBytes(),
                 auditMillis,
                 forgetAfterMillis,
+                directNodes,
                 node.housekeeping());
         return this;
     }

@@ -11,12 +11,14 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The nodes stand in a square of eleven by eleven, with the primary in its first corner. */
 class JunctionStoriesTest extends Story {
     private static final int WIDTH = 11;
+    private static final int GOSSIP_NEIGHBOURS = 6;
 
     private final Machine junction = cluster.machineOf(5 * WIDTH);
     private final SimulatedClient client = clientOnlyOf(cluster.machineOf(5 * WIDTH + 7));
@@ -42,11 +44,44 @@ class JunctionStoriesTest extends Story {
     }
 
     @Test
+    void f2_aFailoverOpensNoLinksOutsideTheSquare() {
+        List<SimulatedClient> clients = cluster.machines().stream()
+                .filter(home -> !home.equals(a))
+                .map(this::clientOnlyOf)
+                .toList();
+        clients.forEach(each -> resultOf(each.call(ADD)));
+        Set<Machine> senders = new HashSet<>();
+        network.drop(packet -> {
+            if (packet.to().equals(b)) {
+                senders.add(packet.from());
+            }
+            return false;
+        });
+
+        a.cutPower();
+        List<Answer> answers = clients.stream().map(each -> each.call(ADD)).toList();
+
+        within(2 * SECOND, () -> answers.stream().allMatch(Answer::isGiven));
+        assertThat(senders).hasSizeLessThanOrEqualTo(2 * (WIDTH - 1) + GOSSIP_NEIGHBOURS);
+        assertReturns(client.call(GET), 2L * clients.size());
+    }
+
+    @Test
+    void callsGoDirectlyWhenNeitherJunctionCanReachThePrimary() {
+        network.drop(between(junction, a));
+        network.drop(between(cluster.machineOf(7), a));
+
+        Answer answer = client.call(ADD);
+        within(4 * SECOND, answer::isGiven);
+        assertReturns(answer, 1);
+    }
+
+    @Test
     void aDeadJunctionCostsOneResendAndIsThenAvoided() {
         assertReturns(client.call(ADD), 1);
         junction.cutPower();
         for (int count = 2; count <= 4; count++) {
-            within(1200 * MILLISECOND, client.call(ADD)::isGiven);
+            within(600 * MILLISECOND, client.call(ADD)::isGiven);
         }
 
         Answer later = client.call(ADD);
