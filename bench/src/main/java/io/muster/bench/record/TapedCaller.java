@@ -6,6 +6,7 @@ import io.muster.bench.store.Caller;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +91,11 @@ public final class TapedCaller implements Caller {
 
     @Override
     public CompletableFuture<Object> awaitPost(String name) {
+        throw cannotRecord();
+    }
+
+    @Override
+    public void chain(Duration deadline, Consumer<Caller> calls) {
         throw cannotRecord();
     }
 
