@@ -106,6 +106,7 @@ public final class Node {
                 outside.random(),
                 outside.store(),
                 outside.states(),
+                outside.backupThread(),
                 peers,
                 junctions,
                 postbox,

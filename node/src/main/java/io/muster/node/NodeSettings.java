@@ -10,6 +10,7 @@ import io.muster.state.GroupStates;
  * @param stateBytes objects and records past this make the node refuse growth
  * @param keptLogBytes log kept in memory for backups that are behind; past it they get a snapshot
  * @param queuedBytes calls that one relay, or one group's primary, may have under way
+ * @param deferredEntryBytes a backup applies entries this large on another thread; smaller ones are not worth waking it
  * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots, before they are renewed
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
@@ -21,6 +22,7 @@ public record NodeSettings(
         long stateBytes,
         long keptLogBytes,
         long queuedBytes,
+        long deferredEntryBytes,
         long snapshotAfterBytes,
         long diskReserveBytes,
         long auditMillis,
@@ -34,6 +36,7 @@ public record NodeSettings(
                 memoryBytes / 2,
                 Math.min(memoryBytes / 8, 512 << 20),
                 Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
+                4 << 10,
                 512 << 20,
                 256 << 20,
                 60_000,
@@ -48,6 +51,7 @@ public record NodeSettings(
                 stateBytes,
                 keptLogBytes,
                 queuedBytes,
+                deferredEntryBytes,
                 snapshotAfterBytes,
                 diskReserveBytes,
                 auditMillis,
@@ -62,6 +66,7 @@ public record NodeSettings(
                 stateBytes,
                 keptLogBytes,
                 queuedBytes,
+                deferredEntryBytes,
                 snapshotAfterBytes,
                 diskReserveBytes,
                 auditMillis,

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  *
  * @param self where the node listens now, and its zone and machine
  * @param nodeThread runs a task on the thread that owns the node, followed by a turn
+ * @param backupThread runs tasks one at a time, on another thread
  * @param random must be seeded afresh in each run: nonces and client ids come from it
  */
 public record Surroundings(
@@ -19,6 +20,7 @@ public record Surroundings(
         Store store,
         Network network,
         Executor nodeThread,
+        Executor backupThread,
         LongSupplier nanoClock,
         RandomGenerator random,
         GroupState.Factory states) {}

@@ -14,15 +14,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A node's locked and loaded folder, and the threads that write to it. */
 final class DataFolder implements AutoCloseable {
-    private final ExecutorService logWriter = writer("log");
-    private final ExecutorService snapshotWriter = writer("snapshots");
+    private final ExecutorService logWriter = Fatal.worker("log");
+    private final ExecutorService snapshotWriter = Fatal.worker("snapshots");
     private final FileDisk disk;
     private final Store store;
     private final Store.Contents contents;
@@ -60,21 +57,5 @@ final class DataFolder implements AutoCloseable {
         logWriter.close();
         snapshotWriter.close();
         disk.close();
-    }
-
-    /** The store's tasks submit further ones, which are dropped once it is closing. */
-    private static ExecutorService writer(String name) {
-        return new ThreadPoolExecutor(
-                1,
-                1,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform()
-                        .name(name)
-                        .daemon()
-                        .uncaughtExceptionHandler((_, failure) -> Fatal.halt(failure))
-                        .factory(),
-                new ThreadPoolExecutor.DiscardPolicy());
     }
 }

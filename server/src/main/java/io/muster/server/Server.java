@@ -17,6 +17,7 @@ import io.muster.server.monitor.Monitor;
 import io.muster.server.monitor.Traffic;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
+import io.muster.server.net.Fatal;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
@@ -76,6 +77,7 @@ public final class Server implements PeerNetwork.Receiver {
                 folder.store(),
                 peers,
                 nodeThread,
+                Fatal.worker("backups"),
                 System::nanoTime,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
                 new GroupStates(types, GroupStates.DEFAULT_FORGET_AFTER_MILLIS, TypeJar::load));

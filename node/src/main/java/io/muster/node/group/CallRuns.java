@@ -1,6 +1,7 @@
 package io.muster.node.group;
 
 import io.muster.node.relay.Envelopes;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.state.GroupState;
@@ -24,6 +25,13 @@ final class CallRuns {
 
     CallRuns() {
         Arrays.setAll(calls, _ -> new CallView());
+    }
+
+    /** Applies the body of a {@link Commands#CALLS} entry, and returns how many calls it had. */
+    int apply(GroupState state, ByteReader entry, Replies replies) {
+        state.advance(entry.varint(), entry.varint(), replies);
+        boolean full = entry.bool();
+        return run(state, entry.array(), entry.position(), entry.remaining(), full, replies);
     }
 
     /** Applies the calls, or runs them if they are reads. Returns how many there were. */

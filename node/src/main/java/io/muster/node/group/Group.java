@@ -5,7 +5,6 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.node.link.Leadership;
 import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
-import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
@@ -46,7 +45,7 @@ public final class Group {
     /** Nodes to tell of the next change of primary or range. */
     private final IntSet interested = new IntOpenHashSet();
 
-    private @Nullable GroupState state;
+    private @Nullable LazyState state;
     private @Nullable Primary primary;
     private long appliedIndex;
     private long savedIndex;
@@ -65,7 +64,7 @@ public final class Group {
         this.services = services;
         this.groups = groups;
         this.id = id;
-        this.state = state;
+        this.state = state == null ? null : groups.hold(state);
         appliedIndex = savedIndex = log.base().index();
         host = new GroupHost(services, groups, id, record);
         replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
@@ -85,6 +84,10 @@ public final class Group {
     }
 
     public GroupState state() {
+        return lazyState().get();
+    }
+
+    LazyState lazyState() {
         return Objects.requireNonNull(state);
     }
 
@@ -108,6 +111,7 @@ public final class Group {
     public ReplicaReport report() {
         Membership members = replica.log().membership();
         Leader leader = replica.leader();
+        LazyState.Size size = size();
         return new ReplicaReport(
                 id,
                 end(),
@@ -122,9 +126,9 @@ public final class Group {
                 replica.hardState().lost(),
                 appliedIndex,
                 callsServed,
-                state == null ? 0 : state.objectCount(),
-                state == null ? 0 : state.waiterCount(),
-                stateBytes());
+                size.objects(),
+                size.waiters(),
+                size.bytes());
     }
 
     /** True once: when the replica has lost nothing, and has applied any split from before its recovery. */
@@ -138,7 +142,7 @@ public final class Group {
     }
 
     long stateBytes() {
-        return state == null ? 0 : state.bytes();
+        return size().bytes();
     }
 
     /** The index of the state that is on disk. */
@@ -214,7 +218,7 @@ public final class Group {
             Entry entry = replica.log().entryAt(++appliedIndex);
             bytes += entry.bytes().length;
             switch (entry.kind()) {
-                case Commands.CALLS -> applyCalls(entry.body());
+                case Commands.CALLS -> applyCalls(entry);
                 case Commands.SPLIT -> applySplit(entry.body().natural());
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
@@ -248,7 +252,7 @@ public final class Group {
     void install(Store.SnapshotWriter snapshot, SnapshotHeader header, GroupState restored) {
         adopt(snapshot, header.position().index(), replica.holds(header.position()));
         replica.install(header.position(), header.membership());
-        state = restored;
+        state = groups.hold(restored);
         appliedIndex = header.position().index();
         groups.activate(this);
     }
@@ -274,21 +278,30 @@ public final class Group {
 
     private void proposeRounds() {
         Leader leader = replica.leader();
-        if (state != null && (leader == null || leader.acceptsProposals())) {
-            byte[] rounds = state.proposeRounds(leader == null ? 0 : replica.term());
+        if (state != null && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
+            byte[] rounds = state().proposeRounds(leader == null ? 0 : replica.term());
             if (leader != null && rounds != null) {
                 leader.propose(Commands.rounds(rounds));
             }
         }
     }
 
-    private void applyCalls(ByteReader in) {
-        GroupState current = state();
-        Replies replies = primary == null ? Replies.NONE : services.replies();
-        current.advance(in.varint(), in.varint(), replies);
-        boolean full = in.bool();
-        int count = groups.runs.run(current, in.array(), in.position(), in.remaining(), full, replies);
-        callsServed += primary == null ? 0 : count;
+    private void applyCalls(Entry entry) {
+        LazyState lazy = lazyState();
+        if (primary != null) {
+            callsServed += groups.runs.apply(lazy.get(), entry.body(), services.replies());
+        } else if (isWorthDeferring(lazy, entry)) {
+            lazy.defer(entry);
+        } else {
+            groups.runs.apply(lazy.get(), entry.body(), Replies.NONE);
+        }
+    }
+
+    private boolean isWorthDeferring(LazyState lazy, Entry entry) {
+        return !groups.isLoading()
+                && lazy.hasRoom()
+                && (lazy.owesCalls()
+                        || entry.bytes().length >= services.settings().deferredEntryBytes());
     }
 
     private void applySplit(int slot) {
@@ -338,6 +351,10 @@ public final class Group {
             action.accept(primary);
             groups.activate(this);
         }
+    }
+
+    private LazyState.Size size() {
+        return state == null ? LazyState.Size.NONE : state.size();
     }
 
     private int end() {

@@ -40,6 +40,7 @@ public final class Groups {
 
     private final Services services;
     private final IntactSlots intact;
+    private final LazyState.Worker backupWorker;
     private final NavigableMap<Integer, Group> inOrder = new TreeMap<>();
     private final Int2ObjectMap<Group> byId = new Int2ObjectOpenHashMap<>();
     private final Map<Integer, GroupRecord> removed = new HashMap<>();
@@ -52,6 +53,7 @@ public final class Groups {
     public Groups(Services services) {
         this.services = services;
         intact = new IntactSlots(services.store());
+        backupWorker = new LazyState.Worker(services.backupThread(), new CallRuns());
         snapshots = new Snapshots(services, this);
     }
 
@@ -218,6 +220,10 @@ public final class Groups {
             group.active = true;
             active.add(group);
         }
+    }
+
+    LazyState hold(GroupState state) {
+        return new LazyState(state, runs, backupWorker);
     }
 
     boolean isLoading() {

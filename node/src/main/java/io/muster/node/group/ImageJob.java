@@ -8,6 +8,7 @@ abstract class ImageJob {
     final Group group;
     final SnapshotHeader header;
 
+    private final LazyState state;
     private final GroupState.Image image;
     private boolean begun;
     private boolean drained;
@@ -15,7 +16,8 @@ abstract class ImageJob {
     ImageJob(Group group) {
         this.group = group;
         header = SnapshotHeader.of(group);
-        image = group.state().freeze();
+        state = group.lazyState();
+        image = state.get().freeze();
     }
 
     /** Whether the destination has room for another chunk. */
@@ -37,7 +39,7 @@ abstract class ImageJob {
     }
 
     void step() {
-        byte[] chunk = begun ? image.nextChunk() : header.encode();
+        byte[] chunk = begun ? image().nextChunk() : header.encode();
         begun = true;
         if (chunk == null) {
             drained = true;
@@ -50,8 +52,14 @@ abstract class ImageJob {
     void cancel() {
         if (!drained) {
             drained = true;
-            image.abandon();
+            image().abandon();
         }
+    }
+
+    /** An image is part of its state, which a backup may have left with another thread. */
+    private GroupState.Image image() {
+        state.get();
+        return image;
     }
 
     /** Takes the digest for an audit. */

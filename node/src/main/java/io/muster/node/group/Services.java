@@ -8,6 +8,7 @@ import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import io.muster.storage.Store;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 
@@ -19,6 +20,7 @@ public record Services(
         RandomGenerator random,
         Store store,
         GroupState.Factory states,
+        Executor backupThread,
         Peers peers,
         Junctions junctions,
         Replies replies,

@@ -1,5 +1,9 @@
 package io.muster.server.net;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +20,22 @@ public final class Fatal {
         } finally {
             Runtime.getRuntime().halt(EXIT_STATUS);
         }
+    }
+
+    /** A thread for tasks that must not fail. They may submit further ones, which are dropped once it is closing. */
+    public static ExecutorService worker(String name) {
+        return new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform()
+                        .name(name)
+                        .daemon()
+                        .uncaughtExceptionHandler((_, failure) -> halt(failure))
+                        .factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /** Netty logs what a task throws and goes on, so every task is wrapped in this. */

@@ -61,6 +61,7 @@ public final class RunningNode {
                 store,
                 new Links(),
                 thread,
+                new SimulatedThread(world, process, this::backupDelay, this::countDeferred),
                 process::nanoTime,
                 dice.split(),
                 states);
@@ -101,6 +102,16 @@ public final class RunningNode {
 
     private long wakeDelay() {
         return dice.nextLong(MICROSECOND, cluster.setup().wakeDelay);
+    }
+
+    /** Often long enough for the node thread to need the state first. */
+    private long backupDelay() {
+        return wakeDelay() << dice.nextInt(8);
+    }
+
+    private long countDeferred() {
+        world.count(machine, "turns of a backup thread");
+        return SimulatedThread.SLEEP;
     }
 
     private long turn() {

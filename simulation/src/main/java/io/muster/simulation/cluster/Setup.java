@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** What a simulated cluster is made of. A new one has the settings that Muster ships with, on fast hardware. */
 public final class Setup {
+    /** Two or three small calls, so that deferred entries and others alternate. */
+    private static final long DEFERRED_ENTRY_BYTES = 128;
+
     private static final long MEMORY_BYTES = 1L << 30;
 
     final int nodes;
@@ -100,6 +103,7 @@ public final class Setup {
                 node.stateBytes(),
                 keptLogBytes,
                 queuedBytes,
+                DEFERRED_ENTRY_BYTES,
                 snapshotAfterBytes,
                 node.diskReserveBytes(),
                 auditMillis,
