@@ -58,6 +58,7 @@ final class Recovery {
     void force() {
         forcedAt = state.host.now();
         nextAskAt = 0;
+        askIfDue(); // Before anything else of the new era reaches the witnesses.
     }
 
     void onTestimony(int from, Testimony testimony) {

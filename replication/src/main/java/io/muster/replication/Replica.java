@@ -97,6 +97,9 @@ public final class Replica {
     }
 
     public void receive(int from, Message message) {
+        if (isBehindEraOf(message.term()) && isRecoveringUnforced(message)) {
+            return; // Its sender has not gone on without this replica's data, and a forced inquiry may be on the way.
+        }
         if (!observeTerm(message.term(), message instanceof Inquiry inquiry && inquiry.forced())) {
             return;
         }
@@ -134,12 +137,21 @@ public final class Replica {
         leadIfElected();
     }
 
+    private static boolean isRecoveringUnforced(Message message) {
+        return (message instanceof Inquiry inquiry && !inquiry.forced())
+                || (message instanceof Testimony testimony && testimony.lost());
+    }
+
+    private boolean isBehindEraOf(long term) {
+        return term >>> ERA_SHIFT > term() >>> ERA_SHIFT && state.log.lastIndex() > 0;
+    }
+
     /** Returns false if the term shows that this replica's data has to go. */
     private boolean observeTerm(long term, boolean forced) {
         if (term <= term()) {
             return true;
         }
-        if (term >>> ERA_SHIFT > term() >>> ERA_SHIFT && !forced && state.log.lastIndex() > 0) {
+        if (isBehindEraOf(term) && !forced) {
             host.superseded(term);
             return false;
         }
