@@ -129,7 +129,11 @@ final class Barrier implements LiveObject {
     private int endRound(Context context, byte[] result) {
         arrived.clear();
         namedArrivals = 0;
-        return named.wakeAll(context, result) + anonymous.wakeAll(context, result);
+        int woken = named.size() + anonymous.size();
+        named.clear();
+        anonymous.clear();
+        context.wakeAll(result);
+        return woken;
     }
 
     private Map<String, Object> status() {

@@ -8,6 +8,9 @@ public interface Context {
     /** Completes a parked call with a result: a status code, then a value or message. The array is never changed. */
     void wake(long waiter, byte[] result);
 
+    /** Completes every call that was parked on this object before the current one, as {@link #wake} would. */
+    void wakeAll(byte[] result);
+
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);
 }

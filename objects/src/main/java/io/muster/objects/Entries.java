@@ -52,11 +52,10 @@ abstract class Entries implements LiveObject {
             return false;
         }
         int width = PackedLongs.readWidth(in);
-        if (in.remaining() != sums.length * width || !Merge.isSafeToAdd(sums, in.array(), in.position(), width)) {
+        if (in.remaining() != sums.length * width || !Stored.tryAdd(old, sums, in.array(), in.position(), width)) {
             return false;
         }
         forgetSharedResults(old);
-        Merge.addPacked(sums, in.array(), in.position(), width);
         return true;
     }
 
@@ -101,6 +100,7 @@ abstract class Entries implements LiveObject {
         if (image != null) {
             image.beforeChange(key, old);
         }
+        Stored.forgetBounds(old);
         forgetSharedResults(old);
     }
 

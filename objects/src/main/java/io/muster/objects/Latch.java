@@ -92,7 +92,8 @@ final class Latch implements LiveObject {
         left = count;
         if (left == 0) {
             counted = new Roster();
-            waiters.wakeAll(context, Results.NULL);
+            waiters.clear();
+            context.wakeAll(Results.NULL);
         }
     }
 

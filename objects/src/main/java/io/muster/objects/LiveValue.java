@@ -66,7 +66,8 @@ final class LiveValue implements LiveObject {
     private void set(byte[] value, Context context) {
         result = value;
         if (isSet()) {
-            waiters.wakeAll(context, result);
+            waiters.clear();
+            context.wakeAll(result);
         }
     }
 

@@ -73,7 +73,7 @@ enum Merge {
     }
 
     /** Whether all lie within 2^62 of zero, so that the sum of two such is safe. */
-    private static boolean areFarFromOverflow(long[] longs) {
+    static boolean areFarFromOverflow(long[] longs) {
         long topBitsDiffer = 0;
         for (long value : longs) {
             topBitsDiffer |= value ^ (value << 1);
@@ -102,7 +102,8 @@ enum Merge {
 
     private static void addBytes(long[] sums, byte[] bytes, int at) {
         for (int i = 0; i < sums.length; i++) {
-            sums[i] += bytes[at + i] & 0xFF;
+            long signed = bytes[at + i]; // The compiler widens several of these at once, but not when masked by 0xFF.
+            sums[i] += signed + (signed >>> 63 << 8);
         }
     }
 

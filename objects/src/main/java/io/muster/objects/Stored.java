@@ -20,12 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class Stored {
     private static final int LONGEST_BARE_VECTOR = 63;
 
+    /** This many additions of 32 bits move a sum by 2^61 at most. */
+    private static final int SAFE_ADDITIONS = 1 << 30;
+
     private Stored() {}
 
     /** A large vector, with the result that its readers share until it changes. */
     private static final class LargeVector {
         final Object elements;
         byte @Nullable [] result;
+
+        /** How many more vectors of up to 32 bits an element can be added without a look at the sums. */
+        int safeAdditions;
 
         LargeVector(Object elements) {
             this.elements = elements;
@@ -40,6 +46,29 @@ final class Stored {
     /** The long[] or double[] of a vector that has been merged into; any other value as it is. */
     static Object elements(Object value) {
         return value instanceof LargeVector vector ? vector.elements : value;
+    }
+
+    /** Adds packed longs to a value's sums, unless they are near overflow. */
+    static boolean tryAdd(Object value, long[] sums, byte[] bytes, int at, int width) {
+        if (value instanceof LargeVector vector && width < Long.BYTES) {
+            if (vector.safeAdditions == 0 && !Merge.areFarFromOverflow(sums)) {
+                return false;
+            }
+            vector.safeAdditions = (vector.safeAdditions == 0 ? SAFE_ADDITIONS : vector.safeAdditions) - 1;
+        } else if (Merge.isSafeToAdd(sums, bytes, at, width)) {
+            forgetBounds(value);
+        } else {
+            return false;
+        }
+        Merge.addPacked(sums, bytes, at, width);
+        return true;
+    }
+
+    /** Must go with any other change to a vector's elements. */
+    static void forgetBounds(@Nullable Object value) {
+        if (value instanceof LargeVector vector) {
+            vector.safeAdditions = 0;
+        }
     }
 
     static int lengthOf(Object elements) {

@@ -55,17 +55,9 @@ final class Waiters {
         return first;
     }
 
-    /** Returns how many it woke. */
-    int wakeAll(Context context, byte[] result) {
-        for (int i = head; i < end; i++) {
-            if (numbers[i] >= 0) {
-                context.wake(numbers[i], result);
-            }
-        }
-        int woken = size;
+    void clear() {
         numbers = NONE;
         head = end = size = 0;
-        return woken;
     }
 
     long[] toArray() {

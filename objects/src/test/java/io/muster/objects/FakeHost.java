@@ -133,6 +133,11 @@ final class FakeHost implements Context {
     }
 
     @Override
+    public void wakeAll(byte[] result) {
+        waiting.keySet().stream().sorted().toList().forEach(waiter -> wake(waiter, result));
+    }
+
+    @Override
     public void wakeAt(long time) {
         alarm = time;
     }
@@ -185,6 +190,11 @@ final class FakeHost implements Context {
         @Override
         public void wake(long waiter, byte[] result) {
             FakeHost.this.wake(waiter, result);
+        }
+
+        @Override
+        public void wakeAll(byte[] result) {
+            FakeHost.this.wakeAll(result);
         }
 
         @Override

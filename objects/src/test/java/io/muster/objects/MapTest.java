@@ -35,6 +35,25 @@ class MapTest {
     }
 
     @Test
+    void aLargeVectorThatWasFarFromOverflowIsCheckedAgainOnceItMayNotBe() {
+        long[] ones = new long[100];
+        Arrays.fill(ones, 1);
+        long[] huge = new long[100];
+        huge[7] = Long.MAX_VALUE - 3;
+        for (String operator : List.of("sum", "max")) {
+            for (int i = 0; i < 3; i++) {
+                map.call("merge", operator, ones);
+            }
+            map.call("merge", operator, huge, operator);
+        }
+        map.assertRefused(Status.OVERFLOW, "element 7", "merge", "sum", ones);
+        for (int i = 0; i < 3; i++) {
+            map.call("merge", "max", ones);
+        }
+        map.assertRefused(Status.OVERFLOW, "element 7", "merge", "max", ones);
+    }
+
+    @Test
     void mergesSumAtEveryWidth() {
         long[] expected = new long[100];
         Random random = new Random(1);

@@ -9,6 +9,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
 import io.muster.state.Replies;
@@ -127,9 +128,9 @@ final class FakeCluster {
         callers.put(++nextNumber, result);
         if (logged) {
             group.appliedIndex++;
-            group.state.apply(call, 0, nextNumber, false, replies);
+            group.state.apply(new Envelope(call, 0, nextNumber), false, replies);
         } else {
-            group.state.read(call, 0, nextNumber, replies);
+            group.state.read(new Envelope(call, 0, nextNumber), replies);
         }
     }
 
@@ -142,7 +143,7 @@ final class FakeCluster {
         Operation.begin(out, Operation.RANGE_TYPE, Integer.toString(slot), "list");
         Stream.of(generation, null, 1).forEach(argument -> Values.write(out, argument));
         callers.put(++nextNumber, result -> status[0] = Status.of(result[0]));
-        group.state.read(new CallView().wrap(out.array(), 0, out.size()), 0, nextNumber, replies);
+        group.state.read(new Envelope(new CallView().wrap(out.array(), 0, out.size()), 0, nextNumber), replies);
         return status[0];
     }
 

@@ -8,7 +8,7 @@ import java.util.Comparator;
  * What a group knows of one caller. A step is kept as a client of its own, whose name includes the step key and whose
  * one call has number 0.
  */
-final class Client extends Item {
+final class Client extends Records {
     /** Made of replicated fields only, so that a restored replica forgets in the same order. */
     static final Comparator<Client> REVIEW_ORDER = (first, second) -> {
         if (first.reviewAt != second.reviewAt) {
@@ -17,13 +17,14 @@ final class Client extends Item {
         return first.key != second.key ? Long.compare(first.key, second.key) : Arrays.compare(first.name, second.name);
     };
 
+    /** How many pointers away the last of its data is. */
+    static final int DEPTH = 1;
+
     private static final int KIND_BITS = 2;
-    private static final int OVERHEAD_BYTES = 220;
+    private static final int OVERHEAD_BYTES = 180;
     private static final int BYTES_PER_RECORD = 48;
 
     final long key;
-    Records records = new Records();
-    long floor;
 
     /** Its parked calls, also those below the floor. */
     int waits;
@@ -37,8 +38,8 @@ final class Client extends Item {
     /** When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. */
     long reviewAt;
 
-    Client(int kind, byte[] name) {
-        super(name);
+    Client(int kind, byte[] name, ResultPool results) {
+        super(name, results);
         key = key(kind, name, 0, name.length);
     }
 
@@ -57,17 +58,17 @@ final class Client extends Item {
 
     /** Whether a group would act the same had it never heard of this client. */
     boolean isBlank() {
-        return !isGenerated() && floor == 0 && records.size() == 0;
+        return !isGenerated() && floor() == 0 && recordCount() == 0;
     }
 
     /** Loads what is this many pointers away, for {@link Prefetcher}. */
     long touch(int depth) {
-        return depth == 0 ? floor + reviewAt : name.length + records.touch(depth - 1);
+        return depth == 0 ? floor() + touchedAt + waits : name.length + touchRecords();
     }
 
-    Client copyWithoutCalls() {
-        Client copy = new Client(kind(), name);
-        copy.floor = floor;
+    Client copyWithoutCalls(ResultPool pool) {
+        Client copy = new Client(kind(), name, pool);
+        copy.raiseFloor(floor());
         copy.stamp = stamp;
         copy.touchedAt = touchedAt;
         copy.reviewAt = reviewAt;
@@ -76,7 +77,7 @@ final class Client extends Item {
 
     @Override
     long bytes() {
-        return OVERHEAD_BYTES + name.length + records.size() * BYTES_PER_RECORD;
+        return OVERHEAD_BYTES + name.length + (long) recordCount() * BYTES_PER_RECORD;
     }
 
     @Override

@@ -33,13 +33,16 @@ final class Clients {
     }
 
     @Nullable
-    Client find(CallView call) {
+    Client find(Envelope envelope) {
+        CallView call = envelope.call();
         if (call.kind() == CallHeader.STEP) {
             return find(CallHeader.STEP, nameOf(call));
         }
-        int offset = call.client().offset();
-        int length = call.client().length();
-        return table.find(Client.key(call.kind(), call.bytes(), offset, length), call.bytes(), offset, length);
+        return table.find(
+                envelope.clientKey(),
+                call.bytes(),
+                call.client().offset(),
+                call.client().length());
     }
 
     @Nullable
@@ -48,7 +51,7 @@ final class Clients {
     }
 
     Client create(CallView call) {
-        Client client = new Client(call.kind(), nameOf(call));
+        Client client = new Client(call.kind(), nameOf(call), results);
         if (client.isGenerated()) {
             client.reviewAt = reviewTime(clocks.forgetAfterMillis);
         }
@@ -69,19 +72,16 @@ final class Clients {
     void heardFrom(Client client, CallView call) {
         touch(client);
         client.stamp = Math.max(client.stamp, call.stamp());
-        if (call.floor() > client.floor) {
-            client.floor = call.floor();
-            client.records.dropBelow(client.floor, results);
-        }
+        client.raiseFloor(call.floor());
     }
 
     /** Records how a parked call ended, unless the client's floor has passed it. */
     void released(Client client, long sequence, byte[] result, CallRecord scratch) {
         touch(client);
         client.waits--;
-        if (client.records.find(sequence, scratch)) {
+        if (client.findRecord(sequence, scratch)) {
             scratch.setResult(result, results);
-            client.records.replace(scratch);
+            client.replaceRecord(scratch);
         }
     }
 
@@ -98,7 +98,7 @@ final class Clients {
         if (client.waits == 0 && idleMillis >= clocks.forgetAfterMillis) {
             clocks.horizon = Math.max(clocks.horizon, client.stamp + 1);
             table.remove(client.key, client);
-            client.records.dropBelow(Long.MAX_VALUE, results);
+            client.raiseFloor(Long.MAX_VALUE);
         } else {
             client.reviewAt = reviewTime(clocks.forgetAfterMillis - (client.waits > 0 ? 0 : Math.max(0, idleMillis)));
             reviews.add(client);
@@ -112,20 +112,18 @@ final class Clients {
         List<Client> all = new ArrayList<>();
         table.forEach((client, key) -> all.add(client));
         for (Client client : all) {
-            Client copy = client.copyWithoutCalls();
-            Records kept = new Records();
-            for (RecordPage page : client.records.pages()) {
-                for (int i = 0; i < page.size(); i++) {
-                    page.read(i, record);
-                    if (record.slot >= firstSlot && record.reference instanceof SharedResult shared) {
-                        results.release(shared);
-                        record.reference = upper.results.hold(
-                                movedResults.computeIfAbsent(shared, old -> new SharedResult(old.bytes, old.place)));
-                    }
-                    (record.slot >= firstSlot ? copy.records : kept).add(record);
+            Client copy = client.copyWithoutCalls(upper.results);
+            long[] cells = client.takeRecords();
+            for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+                record.readFrom(cells, at);
+                if (record.slot >= firstSlot && record.form == CallRecord.SHARED) {
+                    SharedResult shared = results.get(record.value);
+                    results.release(shared);
+                    record.value = upper.results.hold(
+                            movedResults.computeIfAbsent(shared, old -> new SharedResult(old.bytes, old.place)));
                 }
+                (record.slot >= firstSlot ? copy : client).addRecord(record);
             }
-            client.records = kept;
             table.reweigh(client.key, client);
             if (client.isBlank()) {
                 table.remove(client.key, client);

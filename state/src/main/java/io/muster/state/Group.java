@@ -8,6 +8,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A group's state, and the one place that decides whether a call runs. */
@@ -16,7 +17,6 @@ final class Group implements GroupState {
     private static final int WORK_PER_ADVANCE = 8192;
 
     private static final int WORK_PER_REVIEW = 4;
-    private static final long ANSWERED = -1;
 
     /** A client is kept until cluster time has passed its stamp. A restart of every node can set that time back. */
     private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
@@ -48,76 +48,76 @@ final class Group implements GroupState {
     }
 
     @Override
-    public void apply(CallView call, int origin, long tag, boolean full, Replies replies) {
+    public void apply(Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
         if (call.isRead()) {
-            read(call, origin, tag, replies);
+            read(envelope, replies);
             return;
         }
-        long key = admit(call, origin, tag, replies);
-        if (key == ANSWERED) {
+        if (!admits(envelope, replies)) {
             return;
         }
         if (RangeMethods.handles(call)) {
             host.letGo();
-            replies.send(origin, tag, rangeMethods(key).apply(call, full, replies));
+            envelope.answer(rangeMethods(envelope).apply(call, full, replies), replies);
         } else if (call.kind() != CallHeader.UNRECORDED) {
-            applyOnce(call, key, origin, tag, full, replies);
+            applyOnce(envelope, full, replies);
         } else if (call.isSystem()) {
             Namespace space = namespaces.change(call.namespace());
-            dispatcher.apply(space, call, key, false, replies);
-            finish(space, null, call, origin, tag, replies);
+            dispatcher.apply(space, call, envelope.objectKey(), false, replies);
+            finish(space, null, envelope, replies);
         } else {
-            replies.send(origin, tag, Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
+            envelope.answer(Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)), replies);
         }
     }
 
     @Override
-    public void prefetch(CallView[] calls, int count) {
-        Namespace space = namespaces.find(calls[0].namespace());
+    public void prefetch(Envelope[] calls, int count) {
+        Namespace space = namespaces.find(calls[0].call().namespace());
         if (space != null) {
             prefetcher.fetch(space, calls, count);
         }
     }
 
     @Override
-    public void read(CallView call, int origin, long tag, Replies replies) {
-        long key = admit(call, origin, tag, replies);
-        if (key == ANSWERED) {
+    public void read(Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
+        if (!admits(envelope, replies)) {
             return;
         }
         if (RangeMethods.handles(call)) {
-            replies.send(origin, tag, rangeMethods(key).read(call));
+            envelope.answer(rangeMethods(envelope).read(call), replies);
         } else {
-            dispatcher.read(namespaces.find(call.namespace()), call, key);
-            sendEnding(origin, tag, replies);
+            dispatcher.read(namespaces.find(call.namespace()), call, envelope.objectKey());
+            sendEnding(envelope, replies);
         }
     }
 
     @Override
-    public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
+    public boolean answerRetry(Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
         if (call.kind() == CallHeader.UNRECORDED || RangeMethods.handles(call)) {
             return false;
         }
-        if (admit(call, origin, tag, replies) == ANSWERED) {
+        if (!admits(envelope, replies)) {
             return true;
         }
         Namespace space = namespaces.find(call.namespace());
-        Client client = space == null ? null : space.clients.find(call);
-        return answerKnown(client, call, fingerprint(call), origin, tag, replies);
+        return answerKnown(space == null ? null : space.clients.find(envelope), envelope, replies);
     }
 
-    private RangeMethods rangeMethods(long key) {
+    private RangeMethods rangeMethods(Envelope envelope) {
         PieceLoader loader = new PieceLoader(start, end, types, namespaces, host);
-        return new RangeMethods(
-                namespaces, Slots.ofKey(key), end, new OperatorMethods(types.deployments, ownCalls, gate, loader));
+        OperatorMethods operatorMethods = new OperatorMethods(types.deployments, ownCalls, gate, loader);
+        return new RangeMethods(namespaces, Slots.ofKey(envelope.objectKey()), end, operatorMethods);
     }
 
-    /** Returns the object's key, or refuses a call that is not for this group or whose namespace takes none. */
-    private long admit(CallView call, int origin, long tag, Replies replies) {
+    /** Refuses a call that is not for this group, or whose namespace takes none. */
+    private boolean admits(Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
         byte[] refusal;
         try {
-            long key = Slots.keyOf(call);
-            int slot = Slots.ofKey(key);
+            int slot = Slots.ofKey(envelope.objectKey());
             if (slot < start || slot >= end) {
                 refusal = Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
             } else {
@@ -127,39 +127,39 @@ final class Group implements GroupState {
                 refusal = gate.refusal(call);
             }
             if (refusal == null) {
-                return key;
+                return true;
             }
         } catch (MalformedException e) {
             refusal = Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
         }
-        replies.send(origin, tag, refusal);
-        return ANSWERED;
+        envelope.answer(refusal, replies);
+        return false;
     }
 
-    private void applyOnce(CallView call, long key, int origin, long tag, boolean full, Replies replies) {
+    private void applyOnce(Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
         Namespace space = namespaces.change(call.namespace());
         Clients clients = space.clients;
-        Client client = clients.find(call);
-        long fingerprint = fingerprint(call);
-        if (answerKnown(client, call, fingerprint, origin, tag, replies)) {
+        Client client = clients.find(envelope);
+        if (answerKnown(client, envelope, replies)) {
             return;
         }
         if (call.stamp() - clocks.clusterTime > MOST_MILLIS_AHEAD) {
-            replies.send(origin, tag, Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"));
+            envelope.answer(Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"), replies);
             return;
         }
         if (host.budget.isSpent()) {
-            replies.send(origin, tag, Status.LATER.result("the calls before this one took much memory"));
+            envelope.answer(Status.LATER.result("the calls before this one took much memory"), replies);
             return;
         }
         if (client != null) {
             clients.heardFrom(client, call);
         }
-        if (!dispatcher.apply(space, call, key, full, replies)) {
+        if (!dispatcher.apply(space, call, envelope.objectKey(), full, replies)) {
             String why = "a node is short of memory or disk, so '" + call.method() + "' may not add data";
             if (call.kind() != CallHeader.GENERATED) {
                 // Not recorded, or every rerun of the worker would meet the same refusal for ever.
-                replies.send(origin, tag, Status.NO_ROOM.result(why));
+                envelope.answer(Status.NO_ROOM.result(why), replies);
                 if (client != null) {
                     clients.table.reweigh(client.key, client);
                 }
@@ -167,71 +167,86 @@ final class Group implements GroupState {
             }
             host.complete(Status.FULL.result(why));
         }
-        record.sequence = call.sequence();
-        record.fingerprint = fingerprint;
-        record.slot = Slots.ofKey(key);
-        finish(space, client == null ? clients.create(call) : client, call, origin, tag, replies);
+        finish(space, client == null ? clients.create(call) : client, envelope, replies);
     }
 
     /** Answers a call that has run before, or might have. It changes nothing that is replicated. */
-    private boolean answerKnown(
-            @Nullable Client client, CallView call, long fingerprint, int origin, long tag, Replies replies) {
+    private boolean answerKnown(@Nullable Client client, Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
         boolean generated = call.kind() == CallHeader.GENERATED;
-        if (client != null && client.records.find(call.sequence(), record)) {
-            if (record.fingerprint == fingerprint) {
-                record.answer(origin, tag, replies);
-            } else {
-                replies.send(origin, tag, Status.CONFLICT.result(describe(call) + " was already a different call"));
-            }
-            record.reference = null;
-        } else if (client != null && call.sequence() < client.floor) {
+        if (client != null && client.findRecord(call.sequence(), record)) {
+            answerCopy(client, envelope, replies);
+        } else if (client != null && call.sequence() < client.floor()) {
             Status status = generated ? Status.EXPIRED : Status.SUPERSEDED;
-            replies.send(origin, tag, status.result(describe(call) + " is below its floor of " + client.floor));
+            envelope.answer(status.result(describe(call) + " is below its floor of " + client.floor()), replies);
         } else if (generated && call.stamp() < clocks.horizon) {
-            replies.send(origin, tag, Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"));
+            envelope.answer(Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"), replies);
         } else {
             return false;
         }
         return true;
     }
 
+    /** Answers with the record that was just found, or leaves the copy's address with the wait. */
+    private void answerCopy(Client client, Envelope copy, Replies replies) {
+        boolean parked = record.form == CallRecord.PARKED;
+        Waiter waiter = parked ? findWaiter(copy, record.value) : null;
+        if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
+            copy.answer(Status.CONFLICT.result(describe(copy.call()) + " was already a different call"), replies);
+        } else if (waiter != null) {
+            waiter.attach(copy.origin(), copy.tag(), replies);
+        } else {
+            record.answer(copy, client.results, replies);
+        }
+    }
+
+    private @Nullable Waiter findWaiter(Envelope envelope, long number) {
+        CallView call = envelope.call();
+        StoredObject object = Objects.requireNonNull(namespaces.find(call.namespace()))
+                .objects
+                .find(
+                        envelope.objectKey(),
+                        call.bytes(),
+                        call.name().offset(),
+                        call.name().length());
+        return object == null || object.waits == null ? null : object.waits.find(number);
+    }
+
     /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */
-    private void finish(
-            Namespace space, @Nullable Client client, CallView call, int origin, long tag, Replies replies) {
+    private void finish(Namespace space, @Nullable Client client, Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
         Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, call) : null;
         if (client != null) {
+            record.sequence = call.sequence();
+            record.fingerprint = envelope.fingerprint();
+            record.slot = Slots.ofKey(envelope.objectKey());
             if (waiter != null) {
-                record.set(CallRecord.PARKED, 0, waiter);
+                record.set(CallRecord.PARKED, waiter.number);
             } else if (host.ending() == ObjectHost.Ending.LONG) {
-                record.set(CallRecord.LONG, host.value(), null);
+                record.set(CallRecord.LONG, host.value());
             } else {
-                record.setResult(host.result(), space.clients.results);
+                record.setResult(host.result(), client.results);
                 host.budget.onRecorded(host.result(), record.fingerprint);
             }
-            client.records.add(record);
-            record.reference = null;
+            client.addRecord(record);
             space.clients.table.reweigh(client.key, client);
         }
         if (waiter == null) {
-            sendEnding(origin, tag, replies);
+            sendEnding(envelope, replies);
             return;
         }
-        waiter.attach(origin, tag, replies);
+        waiter.attach(envelope.origin(), envelope.tag(), replies);
         if (call.waitLimitMillis() == 0) {
             host.ring(space, waiter, replies);
         }
     }
 
-    private void sendEnding(int origin, long tag, Replies replies) {
+    private void sendEnding(Envelope envelope, Replies replies) {
         if (host.ending() == ObjectHost.Ending.LONG) {
-            replies.send(origin, tag, host.value());
+            replies.send(envelope.origin(), envelope.tag(), host.value());
         } else {
-            replies.send(origin, tag, host.result());
+            envelope.answer(host.result(), replies);
         }
-    }
-
-    private static long fingerprint(CallView call) {
-        return Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
     }
 
     private static String describe(CallView call) {

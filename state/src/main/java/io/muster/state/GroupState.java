@@ -33,19 +33,19 @@ public interface GroupState {
     long clusterTime();
 
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
-    void apply(CallView call, int origin, long tag, boolean full, Replies replies);
+    void apply(Envelope call, boolean full, Replies replies);
 
     /** A hint that the first {@code count} of these calls come next. It changes nothing. */
-    default void prefetch(CallView[] calls, int count) {}
+    default void prefetch(Envelope[] calls, int count) {}
 
     /** Runs a call that {@link CallView#isRead() skips the log}. It changes nothing. */
-    void read(CallView call, int origin, long tag, Replies replies);
+    void read(Envelope call, Replies replies);
 
     /**
      * Answers a retry from its record, or points its wait at the new return address, and changes nothing that is
      * replicated. Returns false if the call has to go through the log.
      */
-    boolean answerRetry(CallView call, int origin, long tag, Replies replies);
+    boolean answerRetry(Envelope call, Replies replies);
 
     /**
      * Runs waiting calls of deployed types, changing nothing, and returns their outcomes for the log, if there are any.

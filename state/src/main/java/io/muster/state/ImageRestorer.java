@@ -128,6 +128,7 @@ final class ImageRestorer implements GroupState.Restorer {
     private void readWaiter(ByteReader in) {
         Waits waits = space().room.open(key, current(StoredObject.class));
         long number = readAlarmNumber(in);
+        require(waits.waiterCount() == 0 || waits.waiters().getLast().number < number, "waiters are out of order");
         long limit = readNumber(in);
         int kind = in.upTo(CallHeader.KIND_MASK);
         byte[] client = kind == CallHeader.UNRECORDED ? null : in.blob();
@@ -148,13 +149,13 @@ final class ImageRestorer implements GroupState.Restorer {
     private void readClient(ByteReader in) {
         closeItem();
         space = namespaces.restoreGeneration(in);
-        Client client = new Client(in.upTo(CallHeader.KIND_MASK), in.blob());
+        Client client = new Client(in.upTo(CallHeader.KIND_MASK), in.blob(), space.clients.results);
         require(space.clients.find(client.kind(), client.name) == null, "a client appears twice");
-        client.floor = readNumber(in);
+        client.raiseFloor(readNumber(in));
         client.stamp = readNumber(in);
         client.touchedAt = readNumber(in);
         client.reviewAt = readNumber(in);
-        lastSequence = client.floor - 1;
+        lastSequence = client.floor() - 1;
         item = client;
     }
 
@@ -168,12 +169,14 @@ final class ImageRestorer implements GroupState.Restorer {
         requireOwned(record.slot);
         int form = in.upTo(CallRecord.PARKED);
         if (form == CallRecord.SHARED) {
-            record.set(form, 0, space().clients.results.hold(readResult(in)));
+            SharedResult result = readResult(in);
+            require(client.results.mayHold(result), "two namespaces share a result");
+            record.set(form, client.results.hold(result));
         } else {
-            record.set(form, in.signed(), null);
+            record.set(form, in.signed());
         }
         parkedRecords += form == CallRecord.PARKED ? 1 : 0;
-        client.records.add(record);
+        client.addRecord(record);
     }
 
     private SharedResult readResult(ByteReader in) {
@@ -191,15 +194,13 @@ final class ImageRestorer implements GroupState.Restorer {
         Waiter waiter = wait.waiter;
         waiter.client = Objects.requireNonNull(client);
         client.waits++;
-        if (waiter.sequence >= client.floor) {
+        if (waiter.sequence >= client.floor()) {
             require(
-                    client.records.find(waiter.sequence, record)
+                    client.findRecord(waiter.sequence, record)
                             && record.form == CallRecord.PARKED
-                            && record.reference == null
+                            && record.value == waiter.number
                             && record.slot == Slots.ofKey(waiter.waits.key),
                     "a waiter has no record");
-            record.reference = waiter;
-            client.records.replace(record);
             parkedRecords--;
         }
     }

@@ -44,7 +44,7 @@ final class Namespace {
         clients.splitOff(firstSlot, upper.clients);
         room.splitOff(firstKey, upper.room);
         for (Waits waits : upper.room.byObject()) {
-            for (Waiter waiter : waits.waiters.values()) {
+            for (Waiter waiter : waits.waiters()) {
                 Client client = waiter.client;
                 if (client != null) {
                     client.waits--;

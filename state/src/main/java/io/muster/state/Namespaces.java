@@ -80,7 +80,7 @@ final class Namespaces {
             schedule.remove(space);
             byte[] result = wasDropped(generation);
             for (Waits waits : space.room.byObject()) {
-                waits.waiters.values().forEach(waiter -> waiter.answer(result, replies));
+                waits.waiters().forEach(waiter -> waiter.answer(result, replies));
             }
         }
     }

@@ -28,6 +28,7 @@ final class ObjectHost implements Invocation {
 
     private static final byte[] NO_BYTES = {};
     private static final long NOT_PARKED = -1;
+    private static final int RELEASED_TOGETHER = 64;
 
     final EntryBudget budget = new EntryBudget();
 
@@ -35,6 +36,7 @@ final class ObjectHost implements Invocation {
     private final Images images;
     private final ByteReader arguments = new ByteReader(NO_BYTES);
     private final CallRecord scratch = new CallRecord();
+    private final Prefetcher prefetcher = new Prefetcher();
 
     // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the
     // ending is told from flags.
@@ -129,10 +131,7 @@ final class ObjectHost implements Invocation {
 
     void delete(Namespace in, long targetKey, StoredObject target, Replies to) {
         enter(in, targetKey, target, to);
-        if (target.waits != null) {
-            byte[] deleted = Status.DELETED.result("the object was deleted");
-            List.copyOf(target.waits.waiters.values()).forEach(waiter -> release(waiter, deleted));
-        }
+        wakeAll(Status.DELETED.result("the object was deleted"));
         wakeAt(-1);
         applyTimer();
         in.objects.remove(targetKey, target);
@@ -144,7 +143,6 @@ final class ObjectHost implements Invocation {
         space = null;
         object = null;
         result = NO_BYTES;
-        scratch.reference = null;
     }
 
     @Override
@@ -198,9 +196,29 @@ final class ObjectHost implements Invocation {
             return;
         }
         Waits waits = object().waits;
-        Waiter waiter = waits == null ? null : waits.waiters.get(number);
+        Waiter waiter = waits == null ? null : waits.find(number);
         if (waiter != null) {
+            space().room.remove(waiter);
             release(waiter, withinLimit(wakeResult));
+        }
+    }
+
+    @Override
+    public void wakeAll(byte[] wakeResult) {
+        requireMayChange();
+        Waits waits = object().waits;
+        if (waits == null) {
+            return;
+        }
+        byte[] answer = withinLimit(wakeResult);
+        List<Waiter> waiters = space().room.removeWaiters(waits);
+        for (int from = 0; from < waiters.size(); from += RELEASED_TOGETHER) {
+            List<Waiter> some = waiters.subList(from, Math.min(from + RELEASED_TOGETHER, waiters.size()));
+            prefetcher.fetchClientsOf(some);
+            for (Waiter waiter : some) {
+                space().room.silence(waiter);
+                release(waiter, answer);
+            }
         }
     }
 
@@ -270,7 +288,6 @@ final class ObjectHost implements Invocation {
     }
 
     private void release(Waiter waiter, byte[] answer) {
-        space().room.remove(waiter);
         if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         }

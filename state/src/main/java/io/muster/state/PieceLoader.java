@@ -130,16 +130,15 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
         byte[] name = in.blob();
         Client client = clients.find(kind, name);
         if (client == null) {
-            client = new Client(kind, name);
+            client = new Client(kind, name, clients.results);
             clients.add(client);
         }
         namespaces.images.beforeChange(space.generation, client);
         long number = ImageFormat.readNumber(in);
         CallRecord record = new CallRecord();
         if (tag == ImageFormat.CLIENT) {
-            client.floor = Math.max(client.floor, number);
-            client.records.dropBelow(client.floor, clients.results);
-        } else if (number >= client.floor && !client.records.find(number, record)) {
+            client.raiseFloor(number);
+        } else if (number >= client.floor() && !client.findRecord(number, record)) {
             record.sequence = number;
             record.fingerprint = in.i64();
             record.slot = Math.max(slot, start);
@@ -147,9 +146,9 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
             if (form == CallRecord.SHARED) {
                 record.setResult(in.blob(), clients.results);
             } else {
-                record.set(form, in.signed(), null);
+                record.set(form, in.signed());
             }
-            client.records.add(record);
+            client.addRecord(record);
         }
         clients.table.reweigh(client.key, client);
     }

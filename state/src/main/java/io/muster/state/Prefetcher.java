@@ -1,52 +1,73 @@
 package io.muster.state;
 
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.CallView;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pulls into the cache what a run of calls is about to use. A call follows about ten pointers, each a miss that waits
- * for the one before. Following the same pointer of every call before the next lets the misses overlap. It only reads.
+ * Pulls into the cache what a run of calls is about to use. A call follows several pointers, each a miss that waits for
+ * the one before. Following the same pointer of every call before the next lets the misses overlap. It only reads.
+ *
+ * <p>Its arrays are new each time, since storing pointers in old ones is what costs under a generational collector.
  */
 final class Prefetcher {
+    /** A smaller table and its items stay in the cache. */
+    private static final int LEAST_ITEMS = 256;
+
     private static final int OBJECT_DEPTH = 4;
+    private static final long[] NO_KEYS = {};
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    /** Its arrays are new each time, since storing pointers in old ones is what costs under a generational collector. */
-    void fetch(Namespace space, CallView[] calls, int count) {
-        long[] clientKeys = new long[count];
-        long[] objectKeys = new long[count];
-        for (int i = 0; i < count; i++) {
-            CallView call = calls[i];
-            CallView.Span name = call.name();
-            objectKeys[i] = Slots.keyOfName(call.bytes(), name.offset(), name.length());
-            if (call.kind() != CallHeader.UNRECORDED) {
-                clientKeys[i] = Client.key(
-                        call.kind(),
-                        call.bytes(),
-                        call.client().offset(),
-                        call.client().length());
-            }
+    void fetch(Namespace space, Envelope[] calls, int count) {
+        long[] clientKeys = space.clients.table.size() < LEAST_ITEMS ? NO_KEYS : new long[count];
+        long[] objectKeys = space.objects.size() < LEAST_ITEMS ? NO_KEYS : new long[count];
+        for (int i = 0; i < clientKeys.length; i++) {
+            clientKeys[i] = calls[i].call().kind() == CallHeader.UNRECORDED ? 0 : calls[i].clientKey();
         }
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += space.clients.table.touch(clientKeys[i]) + space.objects.touch(objectKeys[i]);
+        for (int i = 0; i < objectKeys.length; i++) {
+            objectKeys[i] = calls[i].call().isSystem() ? 0 : calls[i].objectKey();
         }
-        @Nullable Item[] clients = new Item[count];
-        @Nullable Item[] objects = new Item[count];
-        for (int i = 0; i < count; i++) {
-            clients[i] = space.clients.table.guess(clientKeys[i]);
-            objects[i] = space.objects.guess(objectKeys[i]);
-        }
+        long sum = touch(space.clients.table, clientKeys) + touch(space.objects, objectKeys);
+        @Nullable Item[] clients = guess(space.clients.table, clientKeys);
+        @Nullable Item[] objects = guess(space.objects, objectKeys);
         for (int depth = 0; depth <= OBJECT_DEPTH; depth++) {
-            for (int i = 0; i < count; i++) {
+            for (int i = 0; depth <= Client.DEPTH && i < clients.length; i++) {
                 sum += clients[i] instanceof Client client ? client.touch(depth) : 0;
-                sum += objects[i] instanceof StoredObject object ? object.touch(depth) : 0;
+            }
+            for (Item item : objects) {
+                sum += item instanceof StoredObject object ? object.touch(depth) : 0;
             }
         }
         sink = sum;
+    }
+
+    void fetchClientsOf(List<Waiter> waiters) {
+        long sum = 0;
+        for (int depth = 0; depth <= Client.DEPTH; depth++) {
+            for (int i = 0; i < waiters.size(); i++) {
+                Client client = waiters.get(i).client;
+                sum += client == null ? 0 : client.touch(depth);
+            }
+        }
+        sink = sum;
+    }
+
+    private static long touch(KeyTable<?> table, long[] keys) {
+        long sum = 0;
+        for (long key : keys) {
+            sum += table.touch(key);
+        }
+        return sum;
+    }
+
+    private static @Nullable Item[] guess(KeyTable<?> table, long[] keys) {
+        @Nullable Item[] items = new Item[keys.length];
+        for (int i = 0; i < keys.length; i++) {
+            items[i] = table.guess(keys[i]);
+        }
+        return items;
     }
 }

@@ -118,10 +118,10 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
         List<Map<String, Object>> objects = new ArrayList<>();
         for (Namespace space : spaces.all()) {
             space.room.byObject().stream()
-                    .filter(waits -> !space.sealed && !waits.waiters.isEmpty())
+                    .filter(waits -> !space.sealed && waits.waiterCount() > 0)
                     .limit(MAX_LISTED - objects.size())
                     .forEach(waits -> {
-                        Map<String, Object> described = describe(waits.object, "count", waits.waiters.size());
+                        Map<String, Object> described = describe(waits.object, "count", waits.waiterCount());
                         described.put("namespace", space.generation);
                         objects.add(described);
                     });

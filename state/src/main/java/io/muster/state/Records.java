@@ -1,121 +1,229 @@
 package io.muster.state;
 
+import static io.muster.state.CallRecord.CELLS;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's records in sequence order. Pages keep the cost of a call small however many records are kept and in
- * whatever order they come. Nearly every client has only its newest page.
+ * One client's records from its floor up, in sequence order. They lie in pages of longs, which keep the cost of a call
+ * small however many are kept and in whatever order they come. Nearly every client has only its newest page, and
+ * {@link Client} extends this rather than holding it, so that the page is a single pointer away.
  */
-final class Records {
-    private RecordPage newest = new RecordPage();
+abstract class Records extends Item {
+    private static final int PAGE_CELLS = 128 * CELLS;
 
-    /** Null rather than empty. While there are older pages, no page is empty. */
-    private @Nullable List<RecordPage> older;
+    /** Where its long results are. */
+    final ResultPool results;
 
-    private long size;
+    private long[] newest = new long[CELLS];
 
-    long size() {
-        return size;
+    /** The cells of the newest page that have been written. */
+    private int end;
+
+    /** Written to their ends. Null rather than empty, and while there are any, the newest page is not empty. */
+    private @Nullable List<long[]> older;
+
+    /** The cells at the start of the oldest page that the floor has passed. */
+    private int dropped;
+
+    private int count;
+    private long floor;
+
+    /** No record has a higher number, so a call that comes in order needs no search. */
+    private long highest = -1;
+
+    Records(byte[] name, ResultPool results) {
+        super(name);
+        this.results = results;
     }
 
-    long touch(int depth) {
-        return depth == 0 ? size : depth == 1 ? newest.size() : newest.touch(depth - 2);
+    final int recordCount() {
+        return count;
+    }
+
+    final long floor() {
+        return floor;
+    }
+
+    /** Loads the place where the next record goes. */
+    final long touchRecords() {
+        return newest[Math.max(end, CELLS) - 1];
     }
 
     /** Copies the record out, if there is one. */
-    boolean find(long sequence, CallRecord found) {
-        RecordPage page = page(pageIndexOf(sequence));
-        int index = page.indexOf(sequence);
-        if (index >= 0) {
-            page.read(index, found);
+    final boolean findRecord(long sequence, CallRecord found) {
+        if (sequence > highest || sequence < floor) {
+            return false;
         }
-        return index >= 0;
+        long[] page = page(pageIndexOf(sequence));
+        int at = search(page, sequence);
+        if (at >= 0) {
+            found.readFrom(page, at);
+        }
+        return at >= 0;
     }
 
-    void replace(CallRecord record) {
-        RecordPage page = page(pageIndexOf(record.sequence));
-        page.write(page.indexOf(record.sequence), record);
+    final void replaceRecord(CallRecord record) {
+        long[] page = page(pageIndexOf(record.sequence));
+        record.writeTo(page, search(page, record.sequence));
     }
 
-    /** Adds a record whose sequence number is new. */
-    void add(CallRecord record) {
-        int pageIndex = pageIndexOf(record.sequence);
-        RecordPage page = page(pageIndex);
-        int index = ~page.indexOf(record.sequence);
-        if (!page.makeRoom()) {
-            // Calls that come in order leave full pages behind them.
-            int cut = page == newest && index == page.size() ? index : page.size() / 2;
-            RecordPage upper = page.splitOff(cut);
-            insertAfter(pageIndex, upper);
-            if (index >= cut) {
-                page = upper;
-                index -= cut;
-                upper.makeRoom();
+    /** Adds a record whose number is new, and not below the floor. */
+    final void addRecord(CallRecord record) {
+        if (record.sequence > highest) {
+            highest = record.sequence;
+            if (end == newest.length) {
+                makeRoom();
             }
+            record.writeTo(newest, end);
+            end += CELLS;
+        } else {
+            insert(record);
         }
-        page.insert(index, record);
-        size++;
+        count++;
     }
 
-    void dropBelow(long floor, ResultPool pool) {
+    /** Frees the records below the new floor, if it is higher. */
+    final void raiseFloor(long newFloor) {
+        if (newFloor <= floor) {
+            return;
+        }
+        floor = newFloor;
         if (older != null) {
-            for (int emptied = 0; emptied < older.size(); emptied++) {
-                RecordPage page = older.get(emptied);
-                size -= page.dropBelow(floor, pool);
-                if (page.size() > 0) {
-                    if (emptied > 0) {
-                        older.subList(0, emptied).clear();
-                    }
-                    return;
+            int emptied = 0;
+            for (; emptied < older.size() && dropFrom(older.get(emptied)); emptied++) {
+                dropped = 0;
+            }
+            if (emptied < older.size()) {
+                if (emptied > 0) {
+                    older.subList(0, emptied).clear();
                 }
+                return;
             }
             older = null;
         }
-        size -= newest.dropBelow(floor, pool);
-    }
-
-    List<RecordPage> pages() {
-        List<RecordPage> pages = older == null ? new ArrayList<>(1) : new ArrayList<>(older);
-        pages.add(newest);
-        return pages;
-    }
-
-    private void insertAfter(int pageIndex, RecordPage page) {
-        if (older == null) {
-            older = new ArrayList<>();
+        if (dropFrom(newest)) {
+            dropped = end = 0;
         }
-        if (pageIndex == older.size()) {
-            older.add(newest);
-            newest = page;
+    }
+
+    /** The cells of all the records. */
+    final long[] copyRecords() {
+        long[] cells = new long[count * CELLS];
+        for (int index = 0, from = dropped, at = 0; at < cells.length; index++, from = 0) {
+            long[] page = page(index);
+            int length = endOf(page) - from;
+            System.arraycopy(page, from, cells, at, length);
+            at += length;
+        }
+        return cells;
+    }
+
+    /** Removes all the records, and returns their cells, which still hold their shared results. */
+    final long[] takeRecords() {
+        long[] cells = copyRecords();
+        newest = new long[CELLS];
+        older = null;
+        dropped = end = count = 0;
+        highest = -1;
+        return cells;
+    }
+
+    /** Returns whether the floor has passed all of this page, which is the oldest. */
+    private boolean dropFrom(long[] page) {
+        int pageEnd = endOf(page);
+        for (; dropped < pageEnd && page[dropped] < floor; dropped += CELLS) {
+            CallRecord.releaseResult(page, dropped, results);
+            count--;
+        }
+        return dropped == pageEnd;
+    }
+
+    private void makeRoom() {
+        if (older == null && 2 * dropped >= end) {
+            System.arraycopy(newest, dropped, newest, 0, end - dropped);
+            end -= dropped;
+            dropped = 0;
+        } else if (end < PAGE_CELLS) {
+            newest = Arrays.copyOf(newest, Math.min(2 * end, PAGE_CELLS));
         } else {
-            older.add(pageIndex + 1, page);
+            olderPages().add(newest);
+            newest = new long[PAGE_CELLS];
+            end = 0;
         }
     }
 
-    private RecordPage page(int pageIndex) {
-        return older == null || pageIndex == older.size() ? newest : older.get(pageIndex);
+    /** Copies the page that a late call belongs in, as two halves if it has grown too long. */
+    private void insert(CallRecord record) {
+        int index = pageIndexOf(record.sequence);
+        long[] page = page(index);
+        int from = index == 0 ? dropped : 0;
+        int at = ~search(page, record.sequence);
+        long[] grown = Arrays.copyOfRange(page, from, endOf(page) + CELLS);
+        System.arraycopy(page, at, grown, at - from + CELLS, endOf(page) - at);
+        record.writeTo(grown, at - from);
+        dropped -= from;
+        if (grown.length > PAGE_CELLS) {
+            olderPages().add(index++, Arrays.copyOf(grown, PAGE_CELLS / 2));
+            grown = Arrays.copyOfRange(grown, PAGE_CELLS / 2, grown.length);
+        }
+        if (page == newest) {
+            newest = grown;
+            end = grown.length;
+        } else {
+            olderPages().set(index, grown);
+        }
+    }
+
+    /** Where the record starts in the page, or the complement of where it would. */
+    private int search(long[] page, long sequence) {
+        int low = 0;
+        int high = endOf(page) / CELLS - 1;
+        // The last comes first, because that is nearly always the one that a released wait wants.
+        for (int probe = high; low <= high; probe = (low + high) >>> 1) {
+            long found = page[probe * CELLS];
+            if (found == sequence) {
+                return probe * CELLS;
+            }
+            if (found < sequence) {
+                low = probe + 1;
+            } else {
+                high = probe - 1;
+            }
+        }
+        return ~(low * CELLS);
     }
 
     /** The last page that starts at or below the number, or else the first. */
     private int pageIndexOf(long sequence) {
-        if (older == null) {
-            return 0;
-        }
-        if (sequence >= newest.sequence(0)) {
-            return older.size();
-        }
         int low = 0;
-        int high = older.size() - 1;
+        int high = older == null ? 0 : older.size();
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (older.get(middle).sequence(0) <= sequence) {
+            if (page(middle)[0] <= sequence) {
                 low = middle;
             } else {
                 high = middle - 1;
             }
         }
         return low;
+    }
+
+    private long[] page(int index) {
+        return older == null || index == older.size() ? newest : older.get(index);
+    }
+
+    private int endOf(long[] page) {
+        return page == newest ? end : page.length;
+    }
+
+    private List<long[]> olderPages() {
+        if (older == null) {
+            older = new ArrayList<>();
+        }
+        return older;
     }
 }

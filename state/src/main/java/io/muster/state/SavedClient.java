@@ -1,45 +1,47 @@
 package io.muster.state;
 
 import io.muster.protocol.ByteWriter;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** A client's numbers and a copy of its records. Results are shared with the live client, as they never change. */
 final class SavedClient implements SavedItem {
     private final byte[] head;
-    private final List<RecordPage> pages;
+    private final long[] cells;
     private final CallRecord record = new CallRecord();
+    /** Those of the records that are still to be written, since their handles may be given to others. */
+    private final Queue<SharedResult> results = new ArrayDeque<>(0);
+
     private boolean started;
-    private long recordsLeft;
-    private int pageIndex;
-    private int index;
+    private int at;
     private long digest;
 
     SavedClient(long namespace, Client client) {
         ByteWriter out = new ByteWriter().u8(ImageFormat.CLIENT).varint(namespace);
         out.u8(client.kind()).blob(client.name);
-        out.varint(client.floor).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
+        out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
         head = out.toArray();
-        pages = client.records.pages();
-        pages.replaceAll(RecordPage::copy);
-        recordsLeft = client.records.size();
+        cells = client.copyRecords();
+        for (int from = 0; from < cells.length; from += CallRecord.CELLS) {
+            record.readFrom(cells, from);
+            if (record.form == CallRecord.SHARED) {
+                results.add(client.results.get(record.value));
+            }
+        }
     }
 
     @Override
     public boolean writeNext(ByteWriter out, OpenImage image) {
         if (started) {
-            if (index == pages.get(pageIndex).size()) {
-                pageIndex++;
-                index = 0;
-            }
-            pages.get(pageIndex).read(index++, record);
+            record.readFrom(cells, at);
+            at += CallRecord.CELLS;
             writeRecord(out, image);
-            recordsLeft--;
         } else {
             started = true;
             out.raw(head);
             digest = Hashes.of(head, 0, head.length);
         }
-        return recordsLeft > 0;
+        return at < cells.length;
     }
 
     @Override
@@ -56,9 +58,10 @@ final class SavedClient implements SavedItem {
         }
         digest = Hashes.chain(digest, Hashes.of(out.array(), from, out.size() - from));
         if (record.form == CallRecord.SHARED) {
+            SharedResult result = results.remove();
             // By content, because replicas may differ in what they share.
-            digest = Hashes.chain(digest, record.shared().contentHash());
-            image.writeResult(out, record.shared());
+            digest = Hashes.chain(digest, result.contentHash());
+            image.writeResult(out, result);
         }
     }
 }

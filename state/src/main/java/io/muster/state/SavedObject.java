@@ -66,8 +66,8 @@ final class SavedObject implements SavedItem {
     }
 
     private static Alarm[] alarmsOf(Waits waits) {
-        int waiters = waits.waiters.size();
-        Alarm[] alarms = waits.waiters.values().toArray(new Alarm[waiters + (waits.timer == null ? 0 : 1)]);
+        int waiters = waits.waiterCount();
+        Alarm[] alarms = waits.waiters().toArray(new Alarm[waiters + (waits.timer == null ? 0 : 1)]);
         if (waits.timer != null) {
             alarms[waiters] = waits.timer;
         }

@@ -9,6 +9,9 @@ final class SharedResult {
 
     int holders;
 
+    /** What its holders know it by. */
+    int handle;
+
     /** The latest image that these bytes were written to, and their position among that image's results. */
     int writtenIn = -1;
 

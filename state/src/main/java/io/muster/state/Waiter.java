@@ -1,24 +1,33 @@
 package io.muster.state;
 
 import io.muster.protocol.Status;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A parked call. Its return addresses are not replicated state: a retry adds one, and an image holds none. */
 final class Waiter extends Alarm {
     private static final int MAX_ADDRESSES = 8;
 
-    private record Address(int origin, long tag) {}
-
     /** Null for an unrecorded call. */
     @Nullable
     Client client;
 
     final long sequence;
+    boolean hasEnded;
 
     // A late copy must not take the place of a live one, and a named worker may run twice at once.
-    private final List<Address> addresses = new ArrayList<>(1);
+    private @Nullable Address newest;
+
+    private record Address(int origin, long tag, @Nullable Address older) {
+        Address withoutOldest(Replies replies) {
+            Address next = Objects.requireNonNull(older);
+            if (next.older != null) {
+                return new Address(origin, tag, next.withoutOldest(replies));
+            }
+            replies.send(next.origin, next.tag, Status.LATER.result("many copies of this call are waiting"));
+            return new Address(origin, tag, null);
+        }
+    }
 
     Waiter(Waits waits, long number, long time, @Nullable Client client, long sequence) {
         super(waits, number, time);
@@ -28,19 +37,18 @@ final class Waiter extends Alarm {
 
     /** Adds a return address. If that pushes the oldest out, it is told to ask again, in case it is still alive. */
     void attach(int origin, long tag, Replies replies) {
-        Address address = new Address(origin, tag);
-        if (addresses.contains(address)) {
-            return;
+        int count = 0;
+        for (Address address = newest; address != null; address = address.older, count++) {
+            if (address.origin == origin && address.tag == tag) {
+                return;
+            }
         }
-        if (addresses.size() == MAX_ADDRESSES) {
-            Address oldest = addresses.removeFirst();
-            replies.send(oldest.origin, oldest.tag, Status.LATER.result("many copies of this call are waiting"));
-        }
-        addresses.add(address);
+        Address added = new Address(origin, tag, newest);
+        newest = count < MAX_ADDRESSES ? added : added.withoutOldest(replies);
     }
 
     void answer(byte[] result, Replies replies) {
-        for (Address address : addresses) {
+        for (Address address = newest; address != null; address = address.older) {
             replies.send(address.origin, address.tag, result);
         }
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One namespace's waiters and timers, by object and by time. */
 final class WaitingRoom {
-    private static final int BYTES_PER_WAITER = 180;
+    private static final int BYTES_PER_WAITER = 128;
     private static final int BYTES_PER_OBJECT = 320;
 
     private final Set<Waits> byObject = new LinkedHashSet<>();
@@ -44,7 +44,7 @@ final class WaitingRoom {
     /** Adds a waiter, or the timer of an object that has none. */
     void add(Alarm alarm) {
         if (alarm instanceof Waiter waiter) {
-            waiter.waits.waiters.put(waiter.number, waiter);
+            waiter.waits.add(waiter);
             waiterCount++;
         } else {
             alarm.waits.timer = alarm;
@@ -56,17 +56,22 @@ final class WaitingRoom {
 
     void remove(Alarm alarm) {
         Waits waits = alarm.waits;
-        if (alarm instanceof Waiter) {
-            waits.waiters.remove(alarm.number);
+        if (alarm instanceof Waiter waiter) {
+            waits.remove(waiter);
             waiterCount--;
         } else {
             waits.timer = null;
         }
         silence(alarm);
-        if (waits.waiters.isEmpty() && waits.timer == null) {
-            byObject.remove(waits);
-            waits.object.waits = null;
-        }
+        closeIfEmpty(waits);
+    }
+
+    /** Removes and returns an object's waiters, and leaves their limits to be silenced. */
+    List<Waiter> removeWaiters(Waits waits) {
+        List<Waiter> waiters = waits.removeAll();
+        waiterCount -= waiters.size();
+        closeIfEmpty(waits);
+        return waiters;
     }
 
     /** Takes away an alarm's time, so that a waiter stays without a limit. */
@@ -83,11 +88,18 @@ final class WaitingRoom {
             if (waits.key >= firstKey) {
                 byObject.remove(waits);
                 upper.byObject.add(waits);
-                upper.waiterCount += waits.waiters.size();
+                upper.waiterCount += waits.waiterCount();
             }
         }
         waiterCount -= upper.waiterCount;
         alarms.stream().filter(alarm -> alarm.waits.key >= firstKey).forEach(upper.alarms::add);
         upper.alarms.forEach(alarms::remove);
+    }
+
+    private void closeIfEmpty(Waits waits) {
+        if (waits.waiterCount() == 0 && waits.timer == null) {
+            byObject.remove(waits);
+            waits.object.waits = null;
+        }
     }
 }

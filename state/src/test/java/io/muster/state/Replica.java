@@ -33,9 +33,9 @@ final class Replica {
     /** Applies or reads, and returns the call's tag. */
     long send(CallView call) {
         if (call.isRead()) {
-            state.read(call, 1, ++lastTag, inbox);
+            state.read(new Envelope(call, 1, ++lastTag), inbox);
         } else {
-            state.apply(call, 1, ++lastTag, full, inbox);
+            state.apply(new Envelope(call, 1, ++lastTag), full, inbox);
         }
         return lastTag;
     }
@@ -46,7 +46,7 @@ final class Replica {
 
     /** The retry's tag, or 0 if it has to go through the log. */
     long retry(CallView call) {
-        return state.answerRetry(call, 2, ++lastTag, inbox) ? lastTag : 0;
+        return state.answerRetry(new Envelope(call, 2, ++lastTag), inbox) ? lastTag : 0;
     }
 
     Object answer(long tag) {

@@ -123,11 +123,12 @@ class ReplicasAgreeTest {
         Pair pair = groups.floorEntry(Slots.of(call)).getValue();
         boolean answered = false;
         if (random.nextBoolean()) {
-            answered = pair.logged.answerRetry(call, 1, tag, loggedAnswers);
-            assertThat(pair.imaged.answerRetry(call, 1, tag, imagedAnswers)).isEqualTo(answered);
+            answered = pair.logged.answerRetry(new Envelope(call, 1, tag), loggedAnswers);
+            assertThat(pair.imaged.answerRetry(new Envelope(call, 1, tag), imagedAnswers))
+                    .isEqualTo(answered);
         }
         if (!answered) {
-            pair.append((state, replies) -> state.apply(call, 1, tag, full, replies));
+            pair.append((state, replies) -> state.apply(new Envelope(call, 1, tag), full, replies));
         }
         assertThat(Arrays.equals(imagedAnswers.results.get(tag), loggedAnswers.results.get(tag)))
                 .as("the answers to %d are equal", tag)

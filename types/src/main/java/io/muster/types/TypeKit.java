@@ -12,6 +12,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
 import io.muster.state.Objection;
@@ -107,7 +108,7 @@ public final class TypeKit<T> {
         CompletableFuture<@Nullable Object> future = new CompletableFuture<>();
         unanswered.put(calls, future);
         Replies answers = new Answers();
-        replicas.forEach(replica -> replica.apply(call, 0, calls, false, answers));
+        replicas.forEach(replica -> replica.apply(new Envelope(call, 0, calls), false, answers));
         Stream.generate(() -> replicas.getFirst().proposeRounds(1))
                 .takeWhile(Objects::nonNull)
                 .forEach(rounds -> replicas.forEach(replica -> replica.applyRounds(new ByteReader(rounds), answers)));

@@ -2,8 +2,8 @@ package io.muster.node.group;
 
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
+import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import java.util.Arrays;
@@ -19,12 +19,10 @@ final class CallRuns {
     private static final int LEAST_PREFETCHED = 3;
 
     private final Envelopes envelopes = new Envelopes();
-    private final CallView[] calls = new CallView[RUN];
-    private final int[] origins = new int[RUN];
-    private final long[] tags = new long[RUN];
+    private final Envelope[] calls = new Envelope[RUN];
 
     CallRuns() {
-        Arrays.setAll(calls, _ -> new CallView());
+        Arrays.setAll(calls, _ -> new Envelope());
     }
 
     /** Applies the body of a {@link Commands#CALLS} entry, and returns how many calls it had. */
@@ -43,10 +41,11 @@ final class CallRuns {
                 state.prefetch(calls, count);
             }
             for (int i = 0; i < count; i++) {
-                if (!calls[i].isRead()) {
-                    state.apply(calls[i], origins[i], tags[i], full, replies);
-                } else if (!replies.putsOffRead(origins[i], tags[i])) {
-                    state.read(calls[i], origins[i], tags[i], replies);
+                Envelope next = calls[i];
+                if (!next.call().isRead()) {
+                    state.apply(next, full, replies);
+                } else if (!replies.putsOffRead(next.origin(), next.tag())) {
+                    state.read(next, replies);
                 }
             }
             total += count;
@@ -59,8 +58,6 @@ final class CallRuns {
         try {
             for (; count < RUN && envelopes.next(); count++) {
                 envelopes.parseInto(calls[count]);
-                origins[count] = envelopes.origin();
-                tags[count] = envelopes.tag();
             }
         } catch (MalformedException e) {
             // Stopping would stop every replica, again on each replay. All skip the same calls, and relays resend them.

@@ -5,6 +5,7 @@ import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
+import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -32,6 +33,7 @@ final class Primary {
     private final Services services;
     private final Group group;
     private final Envelopes envelopes = new Envelopes();
+    private final Envelope retry = new Envelope();
     private final ByteWriter gathered = new ByteWriter();
     /** Where in the gathered calls each full entry ends. */
     private final IntArrayList cuts = new IntArrayList();
@@ -130,8 +132,7 @@ final class Primary {
     private void sift(Envelopes.Kind kind, boolean busy, Envelopes run) {
         Replies replies = services.replies();
         while (run.next()) {
-            if (kind == Envelopes.Kind.RETRIES
-                    && group.state().answerRetry(run.call(), run.origin(), run.tag(), replies)) {
+            if (kind == Envelopes.Kind.RETRIES && group.state().answerRetry(run.parseInto(retry), replies)) {
                 continue;
             }
             if (busy) {

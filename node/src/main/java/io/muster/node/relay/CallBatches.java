@@ -34,7 +34,7 @@ final class CallBatches {
         gatheredBytes += call.length;
         if (call.length >= LARGE_CALL_BYTES) {
             ByteWriter alone = new ByteWriter(call.length + 32);
-            Envelopes.write(alone, origin, call.tag, call.bytes, call.offset, call.length);
+            Envelopes.write(alone, origin, call);
             addSection(key, alone);
             return;
         }
@@ -44,7 +44,7 @@ final class CallBatches {
             open.put(key, run);
             openKeys.add(key);
         }
-        Envelopes.write(run, origin, call.tag, call.bytes, call.offset, call.length);
+        Envelopes.write(run, origin, call);
     }
 
     /** Everything gathered, as {@link Home#forward} takes it. */

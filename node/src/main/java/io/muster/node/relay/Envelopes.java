@@ -2,12 +2,13 @@ package io.muster.node.relay;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallView;
+import io.muster.state.Envelope;
 import java.util.List;
 
 /**
  * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
- * (a 32-bit origin and a 64-bit tag) and the call as the client sent it. Runs are joined by concatenation.
+ * (a 32-bit origin and a 64-bit tag), its 64-bit fingerprint and the call as the client sent it. Runs are joined by
+ * concatenation.
  */
 public final class Envelopes {
     private static final int RELAY_BITS = 8;
@@ -15,10 +16,10 @@ public final class Envelopes {
     public static final int MAX_RELAYS = 1 << RELAY_BITS;
 
     private final ByteReader in = new ByteReader(new byte[0]);
-    private final CallView call = new CallView();
     private int start;
     private int origin;
     private long tag;
+    private long fingerprint;
     private int callOffset;
 
     /** How the primary treats a run. */
@@ -62,8 +63,8 @@ public final class Envelopes {
         return origin & (MAX_RELAYS - 1);
     }
 
-    static void write(ByteWriter out, int origin, long tag, byte[] call, int offset, int length) {
-        out.i32(length).i32(origin).i64(tag).raw(call, offset, length);
+    static void write(ByteWriter out, int origin, PendingCall call) {
+        out.i32(call.length).i32(origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.offset, call.length);
     }
 
     public Envelopes wrap(byte[] bytes, int offset, int length) {
@@ -80,6 +81,7 @@ public final class Envelopes {
         int length = in.i32();
         origin = in.i32();
         tag = in.i64();
+        fingerprint = in.i64();
         callOffset = in.skip(length);
         return true;
     }
@@ -92,12 +94,8 @@ public final class Envelopes {
         return tag;
     }
 
-    public CallView call() {
-        return parseInto(call);
-    }
-
-    public CallView parseInto(CallView view) {
-        return view.wrap(in.array(), callOffset, in.position() - callOffset);
+    public Envelope parseInto(Envelope envelope) {
+        return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, in.position() - callOffset);
     }
 
     public void copyTo(ByteWriter out) {

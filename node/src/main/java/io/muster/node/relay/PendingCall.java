@@ -29,6 +29,7 @@ final class PendingCall {
     /** The replies to a chain's earlier calls, so that all go out in one write. */
     final ByteWriter heldReplies = new ByteWriter(0);
 
+    long fingerprint;
     int slot;
     int group;
     boolean isRead;

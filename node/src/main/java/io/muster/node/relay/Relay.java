@@ -5,6 +5,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
+import io.muster.state.Envelope;
 import io.muster.state.Slots;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -278,6 +279,7 @@ public final class Relay {
             return;
         }
         call.isRead = view.isRead();
+        call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         call.receivedAt = home.nowMillis();
         call.meterNote = meter.began(view);
         call.resendEveryMillis = FIRST_RESEND_MILLIS;

@@ -1,8 +1,8 @@
 package io.muster.simulation.cluster;
 
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallView;
 import io.muster.simulation.kernel.Violation;
+import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.HotObject;
 import io.muster.state.Objection;
@@ -76,24 +76,24 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public void apply(CallView call, int origin, long tag, boolean full, Replies replies) {
+        public void apply(Envelope envelope, boolean full, Replies replies) {
             long waiters = state.waiterCount();
-            state.apply(call, origin, tag, full, replies);
+            state.apply(envelope, full, replies);
             if (state.waiterCount() < waiters) {
                 machine.reached(Moment.RELEASE);
-            } else if (call.isSystem() && start() != Slots.DIRECTORY) {
+            } else if (envelope.call().isSystem() && start() != Slots.DIRECTORY) {
                 machine.reached(Moment.RANGE_CALL);
             }
         }
 
         @Override
-        public void prefetch(CallView[] calls, int count) {
+        public void prefetch(Envelope[] calls, int count) {
             state.prefetch(calls, count);
         }
 
         @Override
-        public boolean answerRetry(CallView call, int origin, long tag, Replies replies) {
-            boolean answered = state.answerRetry(call, origin, tag, replies);
+        public boolean answerRetry(Envelope envelope, Replies replies) {
+            boolean answered = state.answerRetry(envelope, replies);
             if (answered) {
                 machine.reached(Moment.RETRY_RECOGNISED);
             }
@@ -180,8 +180,8 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public void read(CallView call, int origin, long tag, Replies replies) {
-            state.read(call, origin, tag, replies);
+        public void read(Envelope envelope, Replies replies) {
+            state.read(envelope, replies);
         }
 
         @Override

@@ -1,0 +1,81 @@
+package io.muster.state;
+
+import io.muster.protocol.CallView;
+
+/**
+ * A call as it reaches a group: with its return address, which is the relay that it came from (origin) and its tag
+ * there, and its fingerprint. It is reusable, and hashes the call's names once however often they are looked up.
+ */
+public final class Envelope {
+    private static final long NOT_YET = -1;
+
+    private final CallView call;
+    private int origin;
+    private long tag;
+    private long fingerprint;
+    private long objectKey = NOT_YET;
+    private long clientKey = NOT_YET;
+
+    public Envelope() {
+        call = new CallView();
+    }
+
+    public Envelope(CallView call, int origin, long tag) {
+        this.call = call;
+        this.origin = origin;
+        this.tag = tag;
+        fingerprint = fingerprintOf(call);
+    }
+
+    /** What tells two calls with one number apart. A relay takes it, once for all the replicas. */
+    public static long fingerprintOf(CallView call) {
+        return Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+    }
+
+    /** Parses another call, or throws {@link io.muster.protocol.MalformedException}. */
+    public Envelope wrap(int newOrigin, long newTag, long newFingerprint, byte[] bytes, int offset, int length) {
+        origin = newOrigin;
+        tag = newTag;
+        fingerprint = newFingerprint;
+        objectKey = clientKey = NOT_YET;
+        call.wrap(bytes, offset, length);
+        return this;
+    }
+
+    public CallView call() {
+        return call;
+    }
+
+    public int origin() {
+        return origin;
+    }
+
+    public long tag() {
+        return tag;
+    }
+
+    long fingerprint() {
+        return fingerprint;
+    }
+
+    /** As {@link Slots#keyOf}. */
+    long objectKey() {
+        if (objectKey == NOT_YET) {
+            objectKey = Slots.keyOf(call);
+        }
+        return objectKey;
+    }
+
+    /** The key of a generated or named client. */
+    long clientKey() {
+        if (clientKey == NOT_YET) {
+            CallView.Span name = call.client();
+            clientKey = Client.key(call.kind(), call.bytes(), name.offset(), name.length());
+        }
+        return clientKey;
+    }
+
+    void answer(byte[] result, Replies replies) {
+        replies.send(origin, tag, result);
+    }
+}
