@@ -97,8 +97,9 @@ public final class Replica {
     }
 
     public void receive(int from, Message message) {
-        if (isBehindEraOf(message.term()) && isRecoveringUnforced(message)) {
-            return; // Its sender has not gone on without this replica's data, and a forced inquiry may be on the way.
+        if (isBehindEraOf(message.term()) && mayComeBeforeRecovery(message)) {
+            return; // Its sender may not have gone on without this replica's data, and a forced inquiry may be on the
+            // way.
         }
         if (!observeTerm(message.term(), message instanceof Inquiry inquiry && inquiry.forced())) {
             return;
@@ -137,8 +138,9 @@ public final class Replica {
         leadIfElected();
     }
 
-    private static boolean isRecoveringUnforced(Message message) {
-        return (message instanceof Inquiry inquiry && !inquiry.forced())
+    private static boolean mayComeBeforeRecovery(Message message) {
+        return message instanceof Vote
+                || (message instanceof Inquiry inquiry && !inquiry.forced())
                 || (message instanceof Testimony testimony && testimony.lost());
     }
 

@@ -121,6 +121,22 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
+    void d5_forcingAnEmptyReplicaFirstDoesNotEraseTheOnlyCopy() {
+        add(3);
+        world.runFor(SECOND);
+        c.crash();
+        Stream.of(a, b).forEach(this::wipe);
+        Stream.of(a, b, c).forEach(Machine::start);
+        world.runFor(5 * SECOND);
+        long healsAt = world.now() + 500 * MILLISECOND;
+        network.drop(packet -> packet.from().equals(a) && packet.to().equals(c) && world.now() < healsAt);
+
+        resultOf(cluster.operator().forceRecovery(a, GROUP));
+        world.runFor(5 * SECOND);
+        assertThat(replicaOn(c).objects()).isEqualTo(1);
+    }
+
+    @Test
     void d6_aTornLastWriteIsNoDamage() {
         keepAdding(MILLISECOND);
         for (int i = 0; i < 10; i++) {
