@@ -97,7 +97,7 @@ public final class Node {
                 packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
         junctions = new Junctions(id, peers, clock, settings.directNodes());
         relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
-        postbox = new Postbox(id, junctions, relays, settings.queuedBytes());
+        postbox = new Postbox(id, peers, junctions, relays, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);
         groups = new Groups(new Services(
                 id,

@@ -1,6 +1,7 @@
 package io.muster.node;
 
 import io.muster.node.link.Junctions;
+import io.muster.node.link.Peers;
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.ReplyBatch;
 import io.muster.protocol.ByteWriter;
@@ -18,24 +19,33 @@ import java.util.Deque;
  */
 final class Postbox implements Replies {
     private static final int BATCH_BYTES = 1 << 20;
+    /** A barrier's first replies can be on their sockets while the rest are still being recorded. */
+    private static final int REPLIES_PER_FLUSH = 1024;
+
+    /** With more, each would get too few replies to be worth a packet. */
+    private static final int FEW_RELAYS = 32;
+
     private static final int SMALL_RESULT_BYTES = 256;
     private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
 
     private final int self;
     private final Junctions junctions;
     private final Relays relays;
+    private final Peers peers;
     private final long maxBytesUnderWay;
     private final Int2ObjectMap<ReplyBatch> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openOrigins = new IntArrayList();
     private final Deque<ReplyBatch> spare = new ArrayDeque<>();
+    private int gathered;
     private long sentThisTurn;
     private long refusedThisTurn;
     private byte[] lastRefused = CONGESTED;
 
-    Postbox(int self, Junctions junctions, Relays relays, long maxBytesUnderWay) {
+    Postbox(int self, Peers peers, Junctions junctions, Relays relays, long maxBytesUnderWay) {
         this.self = self;
         this.junctions = junctions;
         this.relays = relays;
+        this.peers = peers;
         this.maxBytesUnderWay = maxBytesUnderWay;
     }
 
@@ -80,15 +90,20 @@ final class Postbox implements Replies {
     }
 
     void flush() {
+        dispatchAll();
+        sentThisTurn = 0;
+        refusedThisTurn = 0;
+        lastRefused = CONGESTED;
+    }
+
+    private void dispatchAll() {
         for (int i = 0; i < openOrigins.size(); i++) {
             ReplyBatch batch = open.remove(openOrigins.getInt(i));
             dispatch(openOrigins.getInt(i), batch);
             spare.push(batch);
         }
         openOrigins.clear();
-        sentThisTurn = 0;
-        refusedThisTurn = 0;
-        lastRefused = CONGESTED;
+        gathered = 0;
     }
 
     private long backlogTo(int origin) {
@@ -97,6 +112,10 @@ final class Postbox implements Replies {
     }
 
     private ReplyBatch batchFor(int origin) {
+        if (++gathered > REPLIES_PER_FLUSH && openOrigins.size() <= FEW_RELAYS) {
+            dispatchAll();
+            peers.flush();
+        }
         ReplyBatch batch = open.get(origin);
         if (batch == null) {
             batch = spare.isEmpty() ? new ReplyBatch() : spare.pop();

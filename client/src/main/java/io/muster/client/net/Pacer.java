@@ -33,7 +33,7 @@ public final class Pacer {
             windowStart = now;
             events = 0;
         }
-        if (busy && batchEvents < AMPLE_BATCH) {
+        if ((busy || events >= busyEventsPerWindow) && batchEvents < AMPLE_BATCH) {
             LockSupport.parkNanos(NAP_NANOS);
         }
     }

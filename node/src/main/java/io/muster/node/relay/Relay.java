@@ -114,7 +114,7 @@ public final class Relay {
     public boolean turn() {
         writesThisTurn = 0;
         while (!replies.isEmpty() && writesThisTurn + toFlush.size() < WRITES_PER_TURN) {
-            replies.takeNext();
+            replies.takeSome();
         }
         long now = home.nowMillis();
         if (now >= nextScanAt) {

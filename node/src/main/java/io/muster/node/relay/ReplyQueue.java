@@ -7,9 +7,14 @@ import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Batches of replies that have reached a relay. Each reply stays in its batch until it can go straight to its socket. */
+/**
+ * Batches of replies that have reached a relay. Each reply stays in its batch until it can go straight to its socket.
+ * Batches take turns, so that a barrier's release holds up neither other calls nor the next calls of those released.
+ */
 final class ReplyQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ReplyQueue.class);
+
+    private static final int REPLIES_PER_GO = 16;
 
     private final Queue<Batch> batches = new ArrayDeque<>();
     private final ReplyBatch.Reader reader;
@@ -28,17 +33,21 @@ final class ReplyQueue {
         batches.add(new Batch(new ByteReader(bytes, offset, length), offset, taken));
     }
 
-    void takeNext() {
-        Batch batch = batches.element();
+    void takeSome() {
+        Batch batch = batches.remove();
         ByteReader in = batch.in();
         try {
-            ReplyBatch.readNext(in, batch.start(), reader);
+            for (int i = 0; i < REPLIES_PER_GO && in.hasMore(); i++) {
+                ReplyBatch.readNext(in, batch.start(), reader);
+            }
         } catch (MalformedException e) {
             LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
             in.skip(in.remaining());
         }
-        if (!in.hasMore()) {
-            batches.remove().taken().run();
+        if (in.hasMore()) {
+            batches.add(batch);
+        } else {
+            batch.taken().run();
         }
     }
 }
