@@ -159,7 +159,7 @@ class Home:
         return due
 
     def _adopt(self, channel: Channel, now: float) -> None:
-        self._homecoming.moved(channel.address, self._needs_node(), now)
+        self._homecoming.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
         self.close()
         self.current = channel

@@ -89,6 +89,19 @@ class HomeNodeTest {
     }
 
     @Test
+    void aClientIsBackWithinFourSecondsOfItsNodesRestart() {
+        Connection home = waitOn(muster);
+        cluster.down.add(home.address);
+        home.breakOff();
+        cluster.run(20_000);
+        assertThat(muster.node()).isPresent().get().isNotEqualTo(home.address);
+
+        cluster.down.clear();
+        cluster.run(4200);
+        assertThat(muster.node()).contains(home.address);
+    }
+
+    @Test
     void aNodeThatStaysAwayIsGivenUpAndCostsNoConnection() {
         cluster.silent.add(waitOn(muster).address);
         cluster.run(1000);

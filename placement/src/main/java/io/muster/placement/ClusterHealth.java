@@ -109,6 +109,12 @@ public final class ClusterHealth {
             if (voters.size() < ClusterMap.REPLICAS) {
                 return nameOf(group) + " has too few replicas to serve without it";
             }
+            // Its clients return at the same time. Without them, one node could be left with nearly all.
+            Group planned = map.group(group);
+            int preferred = planned == null ? node : planned.preferredPrimary();
+            if (preferred != node && voters.contains(preferred) && preferred != primaryOf(group)) {
+                return addresses(List.of(preferred)) + " has not yet taken " + nameOf(group) + " back";
+            }
         }
         return null;
     }

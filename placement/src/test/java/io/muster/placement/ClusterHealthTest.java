@@ -34,6 +34,19 @@ class ClusterHealthTest {
     }
 
     @Test
+    void noOtherNodeMayStopUntilARestartedOneHasItsPrimariesBack() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        cluster.nodes.get(2).up = false;
+        cluster.run(3_000);
+        cluster.nodes.get(2).up = true;
+        cluster.run(1_000);
+        assertThat(cluster.health().whyUnsafeToStop(1)).contains("host-2:7400 has not yet taken");
+
+        cluster.run(3_000);
+        assertThat(cluster.health().whyUnsafeToStop(1)).isNull();
+    }
+
+    @Test
     void d2_aGroupThatWaitsForAWitnessNamesItAndTheWayOut() {
         ClusterHealth health =
                 ClusterHealth.of(map, Map.of(0, recovering(List.of(2), false), 1, recovering(List.of(2), false)));

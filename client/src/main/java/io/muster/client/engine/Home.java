@@ -230,7 +230,10 @@ final class Home {
     }
 
     private void adopt(Channel channel, long now) {
-        homecoming.moved(channel.address, needsNode(), now);
+        homecoming.moved(channel.address, needsNode(), silence.isAlarmed(), now);
+        if (!needsNode()) {
+            channel.reputation.acquit();
+        }
         attempts.remove(channel);
         close();
         current = channel;

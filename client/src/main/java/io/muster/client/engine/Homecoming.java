@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a client back to the node that it was forced to leave, so that restarts do not leave the nodes unevenly loaded.
- * Each try waits twice as long as the last, and the tries end, since that node may be gone or cut off for good.
+ * One that is restarting is tried often, to have its clients back before the next node stops. Later each try waits twice
+ * as long as the last, and the tries end, since that node may be gone or cut off for good.
  */
 final class Homecoming {
     private static final long FIRST_WAIT = 5 * SECONDS;
+    private static final long EAGER_WAIT = 2 * SECONDS;
+    private static final int EAGER_TRIES = 12;
     private static final long SETTLED_AFTER = 60 * SECONDS;
     private static final int MAX_TRIES = 6;
 
@@ -21,19 +24,24 @@ final class Homecoming {
     private long arrivedAt;
     private long tryAt = NEVER;
     private int tries;
+    private int eagerTriesLeft;
+    private boolean cameBack;
 
     Homecoming(RandomGenerator random) {
         this.random = random;
     }
 
-    void moved(String address, boolean forced, long now) {
+    void moved(String address, boolean forced, boolean bySilence, long now) {
         boolean away = tryAt != NEVER;
         if (favourite == null || address.equals(favourite) || (!forced && !away)) {
             favourite = address;
             arrivedAt = now;
+            cameBack = away;
             tryAt = NEVER;
         } else if (!away) {
-            tries = now - arrivedAt >= SETTLED_AFTER ? 0 : tries;
+            boolean troubled = cameBack && now - arrivedAt < SETTLED_AFTER;
+            tries = troubled ? tries : 0;
+            eagerTriesLeft = troubled || bySilence ? 0 : EAGER_TRIES;
             plan(now);
         }
     }
@@ -45,14 +53,18 @@ final class Homecoming {
     /** Returns the node to try. */
     String beginTry(long now) {
         String address = Objects.requireNonNull(favourite);
-        tries++;
+        if (eagerTriesLeft > 0) {
+            eagerTriesLeft--;
+        } else {
+            tries++;
+        }
         plan(now);
         return address;
     }
 
     private void plan(long now) {
         if (tries < MAX_TRIES) {
-            long wait = FIRST_WAIT << tries;
+            long wait = eagerTriesLeft > 0 ? EAGER_WAIT : FIRST_WAIT << tries;
             tryAt = now + wait + random.nextLong(wait);
         } else {
             favourite = null;

@@ -23,6 +23,10 @@ public final class Suspects {
             avoidedUntil = now + AVOIDED_FOR;
         }
 
+        void acquit() {
+            avoidedUntil = Long.MIN_VALUE;
+        }
+
         void heard(long now) {
             if (now + LIVELY_FOR - HEARD_PRECISION > livelyUntil) { // Keeps the I/O threads off one cache line.
                 livelyUntil = now + LIVELY_FOR;

@@ -25,17 +25,21 @@ final class PendingCalls {
     }
 
     boolean isEmpty() {
-        return free.size() == places.size();
+        return size() == 0;
+    }
+
+    int size() {
+        return places.size() - free.size();
     }
 
     /** For one more call of any size, or else the largest would never find the table empty enough. */
     boolean hasRoom() {
-        return places.size() - free.size() < MAX_CALLS / 2 && bytes <= maxBytes;
+        return size() < MAX_CALLS / 2 && bytes <= maxBytes;
     }
 
     /** For small calls of clients that have few under way, whom the greedy must not crowd out. */
     boolean hasRoomInReserve() {
-        return places.size() - free.size() < MAX_CALLS && bytes <= 2 * maxBytes + Limits.MAX_FRAME_BYTES;
+        return size() < MAX_CALLS && bytes <= 2 * maxBytes + Limits.MAX_FRAME_BYTES;
     }
 
     PendingCall add(Session session, byte[] source, int offset, int length) {

@@ -47,6 +47,9 @@ public final class Relay {
     private static final int WRITES_PER_TURN = 64;
 
     private static final int HELD_BYTES = 256;
+    /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain (O1). */
+    private static final int SCANNED_PER_MILLI = 500;
+
     private static final int MOVE_STEPS = 200;
     private static final int SPARE_BUFFERS = 16;
 
@@ -118,7 +121,7 @@ public final class Relay {
         }
         long now = home.nowMillis();
         if (now >= nextScanAt) {
-            nextScanAt = now + TICK_MILLIS / 2;
+            nextScanAt = now + Math.max(TICK_MILLIS / 2, pending.size() / SCANNED_PER_MILLI);
             scan(now);
         }
         forwardGathered();

@@ -168,10 +168,14 @@ public final class Session {
         if (role == null) {
             sayGoodbye(Status.DENIED, "the token is missing or wrong");
         } else {
-            sendFrame(Frames.WELCOME, this::writeWelcome);
-            if (relay.turnsAwayNewClients()) {
-                tellToMoveOn();
+            // In one write, or a client that is only trying this node could move here before it hears the rest.
+            ByteWriter out = new ByteWriter();
+            writeFrame(out, Frames.WELCOME, this::writeWelcome);
+            toldToMove = relay.turnsAwayNewClients();
+            if (toldToMove) {
+                writeFrame(out, Frames.MOVE_ON, _ -> {});
             }
+            connection.send(out.array(), out.size());
         }
     }
 
@@ -196,10 +200,14 @@ public final class Session {
 
     private void sendFrame(int type, Consumer<ByteWriter> body) {
         ByteWriter out = relay.borrowBuffer();
+        writeFrame(out, type, body);
+        connection.send(out.array(), out.size());
+        relay.returnBuffer(out);
+    }
+
+    private static void writeFrame(ByteWriter out, int type, Consumer<ByteWriter> body) {
         int begun = Frames.begin(out, type);
         body.accept(out);
         out.endSection(begun);
-        connection.send(out.array(), out.size());
-        relay.returnBuffer(out);
     }
 }
