@@ -63,7 +63,9 @@ final class PendingCall {
 
     void release() {
         session = null;
-        heldReplies.clear();
+        if (chained) {
+            heldReplies.clear();
+        }
         if (bytes.length > KEPT_BYTES) {
             bytes = NO_BYTES;
         }

@@ -7,7 +7,9 @@ import io.muster.protocol.Status;
 import io.muster.server.net.FrameReader;
 import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
 import java.util.function.Function;
@@ -26,6 +28,12 @@ final class ClientConnection extends FrameReader implements Connection {
     private static final int ORDINARY_FRAME_BYTES = 1 << 20;
 
     private static final int MOST_BYTES_BEHIND = 4 << 20;
+    /**
+     * After a reply that took longer, as at a barrier, Linux stops expecting replies and acknowledges the next call with a
+     * packet of its own, unless it is told not to.
+     */
+    private static final long DELAYED_ACK_NANOS = 40_000_000;
+
     private static final long WATCH_MILLIS = 1000;
     private static final int PROGRESS_BYTES = 16 << 10;
     private static final int PATIENCE_WATCHES = 15;
@@ -40,6 +48,7 @@ final class ClientConnection extends FrameReader implements Connection {
     private int reservedBytes;
     private long backlogBytes;
     private long transferredBytes;
+    private long heardAt;
     private boolean watched;
 
     ClientConnection(Channel channel, RelayHost host, ClientMemory memory, Function<Connection, Session> open) {
@@ -75,6 +84,7 @@ final class ClientConnection extends FrameReader implements Connection {
     protected void onFrame(byte[] bytes, int length) {
         transferredBytes += length;
         releaseReservation();
+        heardAt = System.nanoTime();
         session.receive(bytes, 0, length);
     }
 
@@ -105,7 +115,10 @@ final class ClientConnection extends FrameReader implements Connection {
                 channelHasQueue = host.writer().write(channel(), frames, written, length - written);
                 countBacklog();
             }
-        } catch (IOException e) {
+            if (bareSocket != null && System.nanoTime() - heardAt > DELAYED_ACK_NANOS) {
+                channel().config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+            }
+        } catch (IOException | ChannelException e) {
             channel().close();
         }
     }
