@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import io.muster.protocol.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ final class PendingCalls {
 
     private final ArrayList<PendingCall> places = new ArrayList<>();
     private final IntArrayList free = new IntArrayList();
+    /** So that a walk does not visit the many places that one burst left empty. */
+    private final BitSet taken = new BitSet();
+
     private final long maxBytes;
     private long serial;
     private long bytes;
@@ -48,6 +52,7 @@ final class PendingCalls {
             places.add(new PendingCall());
         }
         int place = free.popInt();
+        taken.set(place);
         PendingCall call = places.get(place);
         call.tag = nextTag(place);
         call.session = session;
@@ -72,14 +77,13 @@ final class PendingCalls {
         bytes -= call.keptLength;
         call.release();
         free.add(placeOf(call.tag));
+        taken.clear(placeOf(call.tag));
     }
 
     /** The action may remove the call that it is given. */
     void forEach(Consumer<PendingCall> action) {
-        for (PendingCall call : places) {
-            if (call.session != null) {
-                action.accept(call);
-            }
+        for (int place = taken.nextSetBit(0); place >= 0; place = taken.nextSetBit(place + 1)) {
+            action.accept(places.get(place));
         }
     }
 

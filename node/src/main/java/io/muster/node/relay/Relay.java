@@ -46,6 +46,8 @@ public final class Relay {
     /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
     private static final int WRITES_PER_TURN = 64;
 
+    private static final int MOST_TURNS_TO_ANSWER = 16;
+
     private static final int HELD_BYTES = 256;
     /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain (O1). */
     private static final int SCANNED_PER_MILLI = 500;
@@ -71,6 +73,7 @@ public final class Relay {
     private boolean shedding;
     private int movedAtOnce;
     private int writesThisTurn;
+    private int callsThisTurn;
     private int[] groupIds;
     private long nextScanAt;
 
@@ -115,8 +118,11 @@ public final class Relay {
      * replies are left for another turn.
      */
     public boolean turn() {
+        // A relay that has fallen behind must not spend its turns on reading and scanning, or it would never catch up.
+        int writes = Math.max(WRITES_PER_TURN, Math.max(callsThisTurn, pending.size() / MOST_TURNS_TO_ANSWER));
+        callsThisTurn = 0;
         writesThisTurn = 0;
-        while (!replies.isEmpty() && writesThisTurn + toFlush.size() < WRITES_PER_TURN) {
+        while (!replies.isEmpty() && writesThisTurn + toFlush.size() < writes) {
             replies.takeSome();
         }
         long now = home.nowMillis();
@@ -196,6 +202,7 @@ public final class Relay {
     }
 
     void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length) {
+        callsThisTurn++;
         if (hasRoomFor(session, length)) {
             PendingCall call = pending.add(session, bytes, offset, length);
             call.requestId = requestId;
