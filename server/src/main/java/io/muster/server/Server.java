@@ -18,6 +18,7 @@ import io.muster.server.monitor.Traffic;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
+import io.muster.server.net.OwnCores;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
@@ -172,9 +173,21 @@ public final class Server implements PeerNetwork.Receiver {
         }
         peers.deliverTo(this);
         nodeThread.afterEachBatch(this::turn);
+        keepApart(Stream.concat(Stream.of(nodeThread), threads.stream()).toList());
         nodeThread.start();
         threads.forEach(EventThread::start);
         return relays;
+    }
+
+    /** Nodes that were given the same cores start at different ones. */
+    private void keepApart(List<EventThread> threads) {
+        List<Integer> cores = OwnCores.ofThisProcess();
+        if (cores.size() == threads.size() && cores.size() > 1) {
+            for (int i = 0; i < threads.size(); i++) {
+                int core = cores.get((node.id() + i) % cores.size());
+                threads.get(i).execute(() -> OwnCores.keepThisThreadOn(core));
+            }
+        }
     }
 
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {

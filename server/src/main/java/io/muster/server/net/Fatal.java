@@ -24,7 +24,7 @@ public final class Fatal {
 
     /** A thread for tasks that must not fail. They may submit further ones, which are dropped once it is closing. */
     public static ExecutorService worker(String name) {
-        return new ThreadPoolExecutor(
+        ThreadPoolExecutor worker = new ThreadPoolExecutor(
                 1,
                 1,
                 0,
@@ -36,6 +36,8 @@ public final class Fatal {
                         .uncaughtExceptionHandler((_, failure) -> halt(failure))
                         .factory(),
                 new ThreadPoolExecutor.DiscardPolicy());
+        worker.prestartCoreThread(); // Started by the node thread, it might be confined to that thread's core.
+        return worker;
     }
 
     /** Netty logs what a task throws and goes on, so every task is wrapped in this. */
