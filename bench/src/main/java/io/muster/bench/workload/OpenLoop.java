@@ -10,7 +10,7 @@ import org.apache.commons.rng.UniformRandomProvider;
 /** Sends calls at the run's rate, each from a worker drawn at random, whether or not earlier ones were answered. */
 final class OpenLoop implements Driver {
     /** A pacer writes to sockets itself, and falls behind at about 40,000 writes a second. */
-    private static final int CALLS_PER_SECOND_PER_PACER = 15_000;
+    private static final int CALLS_PER_SECOND_PER_PACER = 25_000;
 
     private static final int MOST_UNANSWERED = 500_000;
 

@@ -14,6 +14,9 @@ final class Pacer {
     /** How long after the window a pacer that is behind may go on catching up. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Waking costs more than a call, so a quick pacer starts several at a time. Their wait counts as latency. */
+    private static final long LEAST_SLEEP_NANOS = 150_000;
+
     private final Window window;
     private final double intervalNanos;
     private final int mostUnfinished;
@@ -60,7 +63,7 @@ final class Pacer {
                 skipped = (long) Math.ceil((window.endNanos() - due) / intervalNanos);
                 return;
             } else if (now < due) {
-                LockSupport.parkNanos(Math.min(due - now, GRACE_NANOS));
+                LockSupport.parkNanos(Math.clamp(due - now, LEAST_SLEEP_NANOS, GRACE_NANOS));
             } else if (room.tryAcquire()) {
                 task.accept(due);
                 started++;
