@@ -11,7 +11,7 @@ final class ImageFormat {
     static final int VERSION = 1;
 
     /** A chunk ends with the first entry that takes it past this. */
-    static final int CHUNK_BYTES = 64 << 10;
+    static final int CHUNK_BYTES = 16 << 10;
 
     /** First: start, end, clocks, dropped and sealed generations. */
     static final int HEADER = 1;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenImage implements GroupState.Image {
     /** Bounds a chunk's time when most items are passed over. */
-    private static final int MAX_STEPS_PER_CHUNK = 8192;
+    private static final int MAX_STEPS_PER_CHUNK = 2048;
 
     private record Table(long namespace, KeyTable<? extends Item> items) {}
 

@@ -17,7 +17,7 @@ public record StoreSettings(long segmentBytes, int spareSegments, long snapshotS
     }
 
     public static StoreSettings defaults() {
-        return new StoreSettings(32 << 20, 8, 2 << 20);
+        return new StoreSettings(32 << 20, 8, 512 << 10);
     }
 
     public StoreSettings withSegmentBytes(long bytes) {

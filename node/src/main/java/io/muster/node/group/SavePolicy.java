@@ -4,53 +4,74 @@ import io.muster.storage.Store;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the next group to snapshot, so that the disk and the time to restart stay in proportion to the state. */
+/**
+ * Chooses the next group to snapshot, so that the disk and the time to restart stay in proportion to the state. Saves
+ * start long before the log is at its limit and hurry only as it nears it, so that a steady load gets a steady trickle.
+ */
 final class SavePolicy {
     /** A node that has written nothing for this long tidies up, which gives back a dropped namespace's disk. */
     private static final long QUIET_MILLIS = 3000;
+
+    private static final long LULL_MILLIS = 100;
 
     private final Services services;
     private final Groups groups;
     private long lastApplied;
     private long changedAt;
     private long rolledAt;
+    private boolean tidy;
+    private long startAtBytes;
+    private double leisure;
 
     SavePolicy(Services services, Groups groups) {
         this.services = services;
         this.groups = groups;
     }
 
-    @Nullable
-    Group next(Predicate<Group> isFree) {
-        Store store = services.store();
-        long slack = services.settings().snapshotAfterBytes() / 512;
+    /** Looks at the log and the groups again. Call it on a timer, and before {@link #next}. */
+    void review() {
         long snapshotBytes = 0;
         long applied = 0;
+        boolean anyDue = false;
         for (Group group : groups.all()) {
-            boolean shrunk = store.snapshotBytes(group.id) > 2 * group.stateBytes() + slack
-                    && group.appliedIndex() > group.savedIndex();
-            if ((group.host.base() == GroupRecord.Base.SPLIT || shrunk) && canSave(group, isFree)) {
-                return group;
-            }
-            snapshotBytes += store.snapshotBytes(group.id);
+            snapshotBytes += services.store().snapshotBytes(group.id);
             applied += group.appliedIndex();
+            anyDue |= isDue(group);
         }
         long now = services.clock().now();
         if (applied != lastApplied) {
             lastApplied = applied;
             changedAt = now;
         }
-        boolean tidy = now - changedAt >= QUIET_MILLIS || services.condition().isDiskLow();
-        long limit = tidy
-                ? Math.max(8 * slack, snapshotBytes / 2)
-                : Math.max(services.settings().snapshotAfterBytes(), 2 * snapshotBytes);
+        long usualLimit = services.settings().snapshotAfterBytes();
+        tidy = now - changedAt >= QUIET_MILLIS || services.condition().isDiskLow();
+        long limit = tidy ? Math.max(usualLimit / 64, snapshotBytes / 2) : Math.max(usualLimit, 2 * snapshotBytes);
         if (services.condition().isDiskLow()) {
             // Calls that add no data are still logged, and only the reserve is left for them.
             limit = Math.min(limit, services.settings().diskReserveBytes() / 4);
         }
-        if (store.logBytes() <= limit) {
+        startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
+        boolean lull = now - changedAt >= LULL_MILLIS;
+        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2.0 * services.store().logBytes() / Math.max(1, limit), 0, 1);
+    }
+
+    /** How little hurry there is: 1 while the log is under half its limit, and 0 at the limit or if nobody is writing. */
+    double leisure() {
+        return leisure;
+    }
+
+    @Nullable
+    Group next(Predicate<Group> isFree) {
+        for (Group group : groups.all()) {
+            if (isDue(group) && canSave(group, isFree)) {
+                return group;
+            }
+        }
+        Store store = services.store();
+        if (store.logBytes() <= startAtBytes) {
             return null;
         }
+        long now = services.clock().now();
         if (tidy && rolledAt < changedAt && now - rolledAt >= QUIET_MILLIS) {
             rolledAt = now;
             store.rollLog();
@@ -62,6 +83,14 @@ final class SavePolicy {
             }
         }
         return null;
+    }
+
+    /** Whatever the log's size: a split's child has no snapshot of its own, and one that has shrunk wastes the disk. */
+    private boolean isDue(Group group) {
+        long slack = services.settings().snapshotAfterBytes() / 512;
+        return group.host.base() == GroupRecord.Base.SPLIT
+                || (services.store().snapshotBytes(group.id) > 2 * group.stateBytes() + slack
+                        && group.appliedIndex() > group.savedIndex());
     }
 
     private static boolean canSave(Group group, Predicate<Group> isFree) {

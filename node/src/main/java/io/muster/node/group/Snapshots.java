@@ -17,6 +17,12 @@ final class Snapshots {
     /** While calls keep coming, background work rests this many times as long as it ran. */
     private static final long REST_FACTOR = 4;
 
+    /** And up to this many more if nobody waits for it. */
+    private static final long LEISURELY_REST_FACTOR = 28;
+
+    /** A longer step was held up by something else, such as the collector. */
+    private static final long LONGEST_COUNTED_STEP_NANOS = 2_000_000;
+
     /** A peer that is about to apply a split has no need of its child's snapshot, so a request has to be repeated. */
     private static final long REPEAT_WITHIN_MILLIS = 1000;
 
@@ -142,12 +148,27 @@ final class Snapshots {
         }
         long start = services.clock().nanos();
         ImageJob job = nextReadyJob();
-        if (job != null && (idle || start - restUntilNanos >= 0)) {
-            job.step();
-            long end = services.clock().nanos();
-            restUntilNanos = end + REST_FACTOR * Math.clamp(end - start, 0, 5_000_000);
+        if (job == null) {
+            return false;
         }
-        return job != null;
+        double leisure = isAnyJobAwaited() ? 0 : policy.leisure();
+        long end = start;
+        if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
+            job.step();
+            end = services.clock().nanos();
+            long factor = REST_FACTOR + (long) (leisure * LEISURELY_REST_FACTOR);
+            restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
+        }
+        return leisure == 0 || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.
+    }
+
+    private boolean isAnyJobAwaited() {
+        for (ImageJob job : jobs) {
+            if (job instanceof Upload || job instanceof Export) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private @Nullable ImageJob nextReadyJob() {
@@ -161,6 +182,7 @@ final class Snapshots {
     }
 
     private void planSave() {
+        policy.review();
         Group group = jobs.stream().anyMatch(ImageJob.Save.class::isInstance) ? null : policy.next(this::isFree);
         if (group != null) {
             start(group, () -> new ImageJob.Save(group, services.store()));

@@ -8,7 +8,7 @@ import io.muster.protocol.ByteWriter;
 final class Upload extends ImageJob {
     static final long STALL_MILLIS = 2000;
 
-    private static final int WINDOW_CHUNKS = 16;
+    private static final int WINDOW_CHUNKS = 64;
 
     /** Leaves most of a link and of the peer's disk to callers. */
     private static final long BYTES_PER_MILLI = 100_000;
