@@ -17,6 +17,7 @@ import io.muster.simulation.workload.OwnTypeCalls;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.ShortNamespace;
+import io.muster.simulation.workload.Stampedes;
 import io.muster.simulation.workload.TrainingRun;
 import io.muster.simulation.workload.Workload;
 import java.util.ArrayList;
@@ -104,6 +105,9 @@ public final class SeededRun {
         }
         if (dice.chance(0.15)) {
             workloads.add(new AbandonedBackups(cluster));
+        }
+        if (dice.chance(0.4)) {
+            workloads.add(new Stampedes(cluster));
         }
     }
 

@@ -1,6 +1,7 @@
 package io.muster.state;
 
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -46,6 +47,15 @@ final class Client extends Records {
     /** The kind comes first, so that clients of different kinds never match. */
     static long key(int kind, byte[] name, int offset, int length) {
         return (long) kind << (Long.SIZE - 1 - KIND_BITS) | Hashes.of(name, offset, length) >>> (1 + KIND_BITS);
+    }
+
+    static long keyOf(CallView call) {
+        if (call.kind() == CallHeader.STEP) {
+            byte[] name = Clients.nameOf(call);
+            return key(CallHeader.STEP, name, 0, name.length);
+        }
+        return key(
+                call.kind(), call.bytes(), call.client().offset(), call.client().length());
     }
 
     int kind() {

@@ -68,6 +68,16 @@ final class Clients {
         }
     }
 
+    /** The call's client, made if need be, which has taken in its floor and stamp. */
+    Client heardFrom(Envelope envelope) {
+        Client client = find(envelope);
+        if (client == null) {
+            return create(envelope.call());
+        }
+        heardFrom(client, envelope.call());
+        return client;
+    }
+
     /** Takes in a call's floor and stamp. The caller reweighs the client once it has dealt with the call. */
     void heardFrom(Client client, CallView call) {
         touch(client);
@@ -145,7 +155,7 @@ final class Clients {
         return Math.ceilDiv(clocks.now + delayMillis, step) * step;
     }
 
-    private static byte[] nameOf(CallView call) {
+    static byte[] nameOf(CallView call) {
         byte[] client = call.client().toArray();
         return call.kind() == CallHeader.STEP
                 ? new ByteWriter().blob(client).raw(call.step().toArray()).toArray()

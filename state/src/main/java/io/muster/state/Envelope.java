@@ -1,5 +1,6 @@
 package io.muster.state;
 
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 
 /**
@@ -66,13 +67,27 @@ public final class Envelope {
         return objectKey;
     }
 
-    /** The key of a generated or named client. */
     long clientKey() {
         if (clientKey == NOT_YET) {
-            CallView.Span name = call.client();
-            clientKey = Client.key(call.kind(), call.bytes(), name.offset(), name.length());
+            clientKey = Client.keyOf(call);
         }
         return clientKey;
+    }
+
+    /** Whether its record would lie beside the other's: in the same namespace and slot. */
+    boolean isRecordedWith(Envelope other) {
+        return call.kind() != CallHeader.UNRECORDED
+                && !call.isSystem()
+                && call.namespace() == other.call.namespace()
+                && objectKey() == other.objectKey();
+    }
+
+    /** False only if neither can keep the other from running, as a copy of it or by its floor. */
+    boolean mayExclude(Envelope other) {
+        return clientKey() == other.clientKey()
+                && (call.sequence() == other.call.sequence()
+                        || call.sequence() < other.call.floor()
+                        || other.call.sequence() < call.floor());
     }
 
     void answer(byte[] result, Replies replies) {

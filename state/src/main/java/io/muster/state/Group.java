@@ -2,6 +2,7 @@ package io.muster.state;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.objects.Summand;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -20,6 +21,8 @@ final class Group implements GroupState {
 
     /** A client is kept until cluster time has passed its stamp. A restart of every node can set that time back. */
     private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
+
+    private static final byte[] UNFOLD = Status.LATER.result("this merge must be sent on its own");
 
     private final int start;
     private int end;
@@ -69,6 +72,47 @@ final class Group implements GroupState {
         } else {
             envelope.answer(Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)), replies);
         }
+    }
+
+    @Override
+    public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+        Envelope total = members.getFirst();
+        if (Summand.isMerge(total.call()) && admits(total, Replies.NONE) && !host.budget.isSpent()) {
+            Namespace space = namespaces.change(total.call().namespace());
+            if (areAllNew(space, members)
+                    && dispatcher.apply(space, total.call(), total.objectKey(), full, replies)
+                    && Status.of(host.result()[0]) == Status.OK) {
+                for (Envelope member : members) {
+                    finish(space, space.clients.heardFrom(member), member, replies);
+                }
+                return true;
+            }
+        }
+        members.forEach(member -> member.answer(UNFOLD, replies));
+        return false;
+    }
+
+    /** Whether each member would run if they came one by one, in any order. */
+    private boolean areAllNew(Namespace space, List<Envelope> members) {
+        Envelope total = members.getFirst();
+        for (int i = 0; i < members.size(); i++) {
+            Envelope member = members.get(i);
+            if (!member.isRecordedWith(total)
+                    || isStampedFarAhead(member.call())
+                    || isKnown(space.clients.find(member), member.call())) {
+                return false;
+            }
+            for (int earlier = 0; earlier < i; earlier++) {
+                if (member.mayExclude(members.get(earlier))) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean isStampedFarAhead(CallView call) {
+        return call.stamp() - clocks.clusterTime > MOST_MILLIS_AHEAD;
     }
 
     @Override
@@ -144,7 +188,7 @@ final class Group implements GroupState {
         if (answerKnown(client, envelope, replies)) {
             return;
         }
-        if (call.stamp() - clocks.clusterTime > MOST_MILLIS_AHEAD) {
+        if (isStampedFarAhead(call)) {
             envelope.answer(Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"), replies);
             return;
         }
@@ -173,18 +217,23 @@ final class Group implements GroupState {
     /** Answers a call that has run before, or might have. It changes nothing that is replicated. */
     private boolean answerKnown(@Nullable Client client, Envelope envelope, Replies replies) {
         CallView call = envelope.call();
-        boolean generated = call.kind() == CallHeader.GENERATED;
+        if (!isKnown(client, call)) {
+            return false;
+        }
         if (client != null && client.findRecord(call.sequence(), record)) {
             answerCopy(client, envelope, replies);
         } else if (client != null && call.sequence() < client.floor()) {
-            Status status = generated ? Status.EXPIRED : Status.SUPERSEDED;
+            Status status = client.isGenerated() ? Status.EXPIRED : Status.SUPERSEDED;
             envelope.answer(status.result(describe(call) + " is below its floor of " + client.floor()), replies);
-        } else if (generated && call.stamp() < clocks.horizon) {
-            envelope.answer(Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"), replies);
         } else {
-            return false;
+            envelope.answer(Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"), replies);
         }
         return true;
+    }
+
+    private boolean isKnown(@Nullable Client client, CallView call) {
+        return (client != null && (call.sequence() < client.floor() || client.findRecord(call.sequence(), record)))
+                || (call.kind() == CallHeader.GENERATED && call.stamp() < clocks.horizon);
     }
 
     /** Answers with the record that was just found, or leaves the copy's address with the wait. */

@@ -35,6 +35,12 @@ public interface GroupState {
     /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
     void apply(Envelope call, boolean full, Replies replies);
 
+    /**
+     * Runs merges to one key as one: the first member holds the total of their vectors, and the others no arguments.
+     * Each gets its own record. Unless all are new and the total is merged, none runs and each is told to come again.
+     */
+    boolean applyFold(List<Envelope> members, boolean full, Replies replies);
+
     /** A hint that the first {@code count} of these calls come next. It changes nothing. */
     default void prefetch(Envelope[] calls, int count) {}
 

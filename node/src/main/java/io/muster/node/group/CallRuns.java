@@ -13,12 +13,13 @@ import org.slf4j.LoggerFactory;
 /** Feeds calls to a state a few dozen at a time, so that the state can fetch their data together. */
 final class CallRuns {
     private static final Logger LOG = LoggerFactory.getLogger(CallRuns.class);
-    private static final int RUN = 32;
+    private static final int RUN = Folds.MAX_MEMBERS;
 
     /** Fewer calls than this gain nothing from it. */
     private static final int LEAST_PREFETCHED = 3;
 
     private final Envelopes envelopes = new Envelopes();
+    private final Envelopes members = new Envelopes();
     private final Envelope[] calls = new Envelope[RUN];
 
     CallRuns() {
@@ -34,36 +35,52 @@ final class CallRuns {
 
     /** Applies the calls, or runs them if they are reads. Returns how many there were. */
     int run(GroupState state, byte[] bytes, int offset, int length, boolean full, Replies replies) {
-        envelopes.wrap(bytes, offset, length);
         int total = 0;
-        for (int count = parseRun(); count > 0; count = parseRun()) {
-            if (count >= LEAST_PREFETCHED) {
-                state.prefetch(calls, count);
-            }
-            for (int i = 0; i < count; i++) {
-                Envelope next = calls[i];
-                if (!next.call().isRead()) {
-                    state.apply(next, full, replies);
-                } else if (!replies.putsOffRead(next.origin(), next.tag())) {
-                    state.read(next, replies);
-                }
-            }
-            total += count;
-        }
-        return total;
-    }
-
-    private int parseRun() {
         int count = 0;
         try {
-            for (; count < RUN && envelopes.next(); count++) {
-                envelopes.parseInto(calls[count]);
+            for (envelopes.wrap(bytes, offset, length); envelopes.next(); ) {
+                if (count == RUN || envelopes.isFold()) {
+                    total += runParsed(state, count, full, replies);
+                    count = 0;
+                }
+                if (envelopes.isFold()) {
+                    total += applyFold(state, full, replies);
+                } else {
+                    envelopes.parseInto(calls[count]);
+                    count++;
+                }
             }
         } catch (MalformedException e) {
             // Stopping would stop every replica, again on each replay. All skip the same calls, and relays resend them.
             LOG.error("A peer passed on a malformed call: {}", e.getMessage());
-            envelopes.wrap(new byte[0], 0, 0);
+        }
+        return total + runParsed(state, count, full, replies);
+    }
+
+    private int runParsed(GroupState state, int count, boolean full, Replies replies) {
+        if (count >= LEAST_PREFETCHED) {
+            state.prefetch(calls, count);
+        }
+        for (int i = 0; i < count; i++) {
+            Envelope next = calls[i];
+            if (!next.call().isRead()) {
+                state.apply(next, full, replies);
+            } else if (!replies.putsOffRead(next.origin(), next.tag())) {
+                state.read(next, replies);
+            }
         }
         return count;
+    }
+
+    private int applyFold(GroupState state, boolean full, Replies replies) {
+        int count = 0;
+        for (envelopes.openFold(members); count < RUN && members.next(); count++) {
+            members.parseInto(calls[count]);
+        }
+        if (count == 0 || members.next()) {
+            throw new MalformedException("a fold must have 1 to " + RUN + " members");
+        }
+        state.prefetch(calls, count);
+        return state.applyFold(Arrays.asList(calls).subList(0, count), full, replies) ? count : 0;
     }
 }

@@ -199,7 +199,7 @@ public final class Group {
 
     /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
     void apply() {
-        applyCommitted(Math.clamp(unappliedBytes() / 8, Primary.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
+        applyCommitted(Math.clamp(unappliedBytes() / 8, Batch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
         if (primary != null) {
             callsServed += primary.serveReads(state(), groups.runs);
         }

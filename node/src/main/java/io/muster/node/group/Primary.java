@@ -2,13 +2,11 @@ package io.muster.node.group;
 
 import io.muster.node.link.NodeClock;
 import io.muster.node.relay.Envelopes;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,11 +14,6 @@ import java.util.Deque;
 /** A group's front door for one term: gathers calls into log entries, and holds reads until they are confirmed. */
 final class Primary {
     private static final byte[] BUSY = Status.LATER.result("the group has too many calls under way");
-    /** An entry is applied in one go, so a batch is cut into entries that take a fraction of a millisecond each. */
-    static final int ENTRY_BYTES = 16 << 10;
-
-    /** A batch this large has nothing to gain by waiting. */
-    private static final int BATCH_BYTES = 256 << 10;
 
     /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
     private static final int BATCHES_IN_FLIGHT = 2;
@@ -34,9 +27,7 @@ final class Primary {
     private final Group group;
     private final Envelopes envelopes = new Envelopes();
     private final Envelope retry = new Envelope();
-    private final ByteWriter gathered = new ByteWriter();
-    /** Where in the gathered calls each full entry ends. */
-    private final IntArrayList cuts = new IntArrayList();
+    private final Batch gathered = new Batch();
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
@@ -69,14 +60,11 @@ final class Primary {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
-            gathered.raw(bytes, offset, length);
+            gathered.addNew(bytes, offset, length);
         } else {
             sift(kind, busy, envelopes.wrap(bytes, offset, length));
         }
-        if (gathered.size() - (cuts.isEmpty() ? 0 : cuts.topInt()) >= ENTRY_BYTES) {
-            cuts.add(gathered.size());
-        }
-        if (gathered.size() >= BATCH_BYTES && leader.acceptsProposals()) {
+        if (gathered.isFull() && leader.acceptsProposals()) {
             proposeGathered();
         }
     }
@@ -138,30 +126,24 @@ final class Primary {
             if (busy) {
                 replies.send(run.origin(), run.tag(), BUSY);
             } else {
-                run.copyTo(gathered);
+                gathered.addRetry(run);
             }
         }
     }
 
     private boolean isOverloaded() {
         long limit = services.settings().queuedBytes();
-        return gathered.size() + readBytes + group.replica.log().bytesAfter(group.appliedIndex()) > limit
+        return gathered.bytes() + readBytes + group.replica.log().bytesAfter(group.appliedIndex()) > limit
                 || services.store().unsyncedBytes() > 4 * limit;
     }
 
     private void proposeGathered() {
         NodeClock clock = services.clock();
         boolean full = services.condition().isFull() || leader.isAnyBackupFull();
-        if (cuts.isEmpty() || cuts.topInt() < gathered.size()) {
-            cuts.add(gathered.size());
-        }
-        for (int i = 0, from = 0; i < cuts.size(); from = cuts.getInt(i++)) {
-            leader.propose(Commands.calls(
-                    clock.now() - lastProposalAt, clock.clusterTime(), full, gathered.array(), from, cuts.getInt(i)));
+        gathered.drainTo((calls, from, to) -> {
+            leader.propose(Commands.calls(clock.now() - lastProposalAt, clock.clusterTime(), full, calls, from, to));
             lastProposalAt = clock.now();
-        }
+        });
         batchEnds.enqueue(group.replica.log().lastIndex());
-        cuts.clear();
-        gathered.clear();
     }
 }

@@ -2,16 +2,19 @@ package io.muster.node.relay;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LittleEndian;
 import io.muster.state.Envelope;
 import java.util.List;
 
 /**
  * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
  * (a 32-bit origin and a 64-bit tag), its 64-bit fingerprint and the call as the client sent it. Runs are joined by
- * concatenation.
+ * concatenation. In a log, an envelope may also be a fold: it has no address, and holds a run in place of a call.
  */
 public final class Envelopes {
     private static final int RELAY_BITS = 8;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int FOLD = -1;
 
     public static final int MAX_RELAYS = 1 << RELAY_BITS;
 
@@ -67,6 +70,16 @@ public final class Envelopes {
         out.i32(call.length).i32(origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.offset, call.length);
     }
 
+    /** Its members follow. Pass the result to {@link #end(ByteWriter, int)}. */
+    public static int beginFold(ByteWriter out) {
+        return out.i32(0).i32(FOLD).i64(0).i64(0).size() - HEADER_BYTES;
+    }
+
+    /** Sets the length of the envelope that was begun there. */
+    public static void end(ByteWriter out, int begun) {
+        LittleEndian.putInt(out.array(), begun, out.size() - begun - HEADER_BYTES);
+    }
+
     public Envelopes wrap(byte[] bytes, int offset, int length) {
         in.wrap(bytes, offset, length);
         return this;
@@ -94,8 +107,28 @@ public final class Envelopes {
         return tag;
     }
 
+    public int start() {
+        return start;
+    }
+
+    public int end() {
+        return in.position();
+    }
+
+    public int callLength() {
+        return end() - callOffset;
+    }
+
+    public boolean isFold() {
+        return origin == FOLD;
+    }
+
+    public Envelopes openFold(Envelopes members) {
+        return members.wrap(in.array(), callOffset, callLength());
+    }
+
     public Envelope parseInto(Envelope envelope) {
-        return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, in.position() - callOffset);
+        return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength());
     }
 
     public void copyTo(ByteWriter out) {

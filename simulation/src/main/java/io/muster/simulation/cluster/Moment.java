@@ -15,6 +15,8 @@ public enum Moment {
     REPLICA_ERASED("replica erased"),
     RANGE_CALL("namespace sealed or dropped in a group"),
     RELEASE("waiters released"),
+    FOLD_MERGED("fold merged"),
+    FOLD_REFUSED("fold refused"),
     RETRY_RECOGNISED("retry met its record");
 
     private final String description;

@@ -87,6 +87,13 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
+        public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+            boolean merged = state.applyFold(members, full, replies);
+            machine.reached(merged ? Moment.FOLD_MERGED : Moment.FOLD_REFUSED);
+            return merged;
+        }
+
+        @Override
         public void prefetch(Envelope[] calls, int count) {
             state.prefetch(calls, count);
         }

@@ -1,5 +1,6 @@
 package io.muster.simulation.model;
 
+import io.muster.protocol.Status;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,7 +17,15 @@ record MapModel(Map<String, Object> entries) implements Model {
             return this;
         }
         Map<String, Object> next = new TreeMap<>(entries);
-        answers.ok(call, change(next, request));
+        try {
+            answers.ok(call, change(next, request));
+        } catch (ArithmeticException e) {
+            answers.fail(call, Status.OVERFLOW);
+            return this;
+        } catch (Vector.OtherLength e) {
+            answers.fail(call, Status.BAD_ARGUMENT);
+            return this;
+        }
         return new MapModel(next);
     }
 
@@ -70,7 +79,7 @@ record MapModel(Map<String, Object> entries) implements Model {
         return switch (request.arguments().size() > index ? request.text(index) : "sum") {
             case "min" -> Math::min;
             case "max" -> Math::max;
-            default -> Long::sum;
+            default -> Math::addExact;
         };
     }
 }

@@ -13,6 +13,7 @@ import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,11 +36,18 @@ public final class TrainingRun implements Workload {
     private boolean dropping;
     private boolean dropped;
 
-    /** What every run of every worker agrees on. A checkpoint interval of 0 means none. */
+    /** What every run of every worker agrees on. A checkpoint interval of 0 means none. Workers that are
+     * {@code abreast} merge long vectors at the same instants, which a primary folds. */
     record Plan(
-            int workers, int rounds, int checkpointEvery, boolean namedParties, boolean stepKeys, long thinkingTime) {
+            int workers,
+            int rounds,
+            int checkpointEvery,
+            boolean namedParties,
+            boolean stepKeys,
+            long thinkingTime,
+            boolean abreast) {
         Vector histogram(long tree) {
-            return Vector.of(1, tree, tree * tree);
+            return Vector.of(Arrays.copyOf(new long[] {1, tree, tree * tree}, abreast ? Stampedes.LENGTH : 3));
         }
 
         /** No worker can claim for the next round before all have claimed for this one. */
@@ -60,8 +68,14 @@ public final class TrainingRun implements Workload {
         int rounds = dice.between(3, 12);
         boolean stepKeys = dice.chance(0.2);
         int checkpointEvery = stepKeys ? 0 : dice.oneOf(0, 1, 3);
-        this.plan =
-                new Plan(dice.between(2, 6), rounds, checkpointEvery, dice.chance(0.5), stepKeys, duration / rounds);
+        this.plan = new Plan(
+                dice.between(2, 6),
+                rounds,
+                checkpointEvery,
+                dice.chance(0.5),
+                stepKeys,
+                duration / rounds,
+                dice.chance(0.3));
         this.mishapChance = dice.oneOf(0, 2, 6) / 100.0;
         for (int worker = 0; worker < plan.workers; worker++) {
             launch(worker);
@@ -140,8 +154,13 @@ public final class TrainingRun implements Workload {
         });
     }
 
-    boolean isHurrying() {
-        return finishing;
+    long thinkingTime(Dice workersDice) {
+        if (finishing) {
+            return 0;
+        }
+        return plan.abreast
+                ? plan.thinkingTime - world.now() % plan.thinkingTime
+                : workersDice.nextLong(plan.thinkingTime);
     }
 
     @Override

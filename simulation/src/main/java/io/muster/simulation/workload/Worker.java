@@ -54,10 +54,9 @@ final class Worker {
             job.completed(this);
             return;
         }
-        call(Request.of("counter", "trees", "get-and-add", 1), tree -> {
-            long thinking = job.isHurrying() ? 0 : dice.nextLong(plan.thinkingTime());
-            client.process().after(thinking, () -> merge(tree.number()));
-        });
+        call(
+                Request.of("counter", "trees", "get-and-add", 1),
+                tree -> client.process().after(job.thinkingTime(dice), () -> merge(tree.number())));
     }
 
     private void merge(long tree) {

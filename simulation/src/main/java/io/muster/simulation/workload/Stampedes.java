@@ -1,0 +1,95 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Vector;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Clients that merge long vectors into one key at the same instant, which a primary folds. Now and then the key is near
+ * overflow or holds another length, or a vector cannot be folded, and each call must still get its own answer.
+ */
+public final class Stampedes implements Workload {
+    static final int LENGTH = 600;
+
+    private final Dice dice;
+    private final String map;
+    private final List<SimulatedClient> callers;
+    private final int largestCount;
+    private int unanswered;
+    private boolean finishing;
+    private boolean finished;
+
+    public Stampedes(Cluster cluster) {
+        dice = cluster.world().newDice();
+        map = "totals-" + dice.nextInt(1000);
+        callers = Stream.generate(() -> cluster.connect("merger", null))
+                .limit(dice.between(1, 4))
+                .toList();
+        largestCount = dice.oneOf(255, 255, 30_000, Integer.MAX_VALUE);
+        prepare();
+    }
+
+    private void prepare() {
+        Request first = switch (dice.nextInt(8)) {
+            case 0 -> request("put", filled(LENGTH, Long.MAX_VALUE - dice.nextLong(6L * largestCount)));
+            case 1 -> request("put", filled(dice.oneOf(LENGTH, LENGTH + 1), -5));
+            case 2, 3 -> Request.of("map", map, "remove", "sums");
+            default -> Request.of("map", map, "get", "sums");
+        };
+        callers.getFirst().call(first).then(_ -> stampede());
+    }
+
+    private void stampede() {
+        unanswered = dice.between(3, 7);
+        for (int i = unanswered; i > 0; i--) {
+            dice.pick(callers).call(request("merge", histogram())).then(_ -> {
+                if (--unanswered == 0) {
+                    check();
+                }
+            });
+        }
+    }
+
+    private void check() {
+        SimulatedClient reader = callers.getLast();
+        reader.call(Request.of("map", map, "get", "sums")).then(_ -> {
+            finished = finishing;
+            if (!finished) {
+                reader.process().after(dice.spread(10 * MILLISECOND, 500 * MILLISECOND), this::prepare);
+            }
+        });
+    }
+
+    private Vector histogram() {
+        long least = dice.chance(0.1) ? -largestCount : 0;
+        long bound = dice.chance(0.8) ? largestCount : 255;
+        return Vector.of(LongStream.generate(() -> dice.nextLong(least, bound + 1))
+                .limit(dice.chance(0.03) ? LENGTH + 1 : LENGTH)
+                .toArray());
+    }
+
+    private Request request(String method, Vector vector) {
+        return Request.of("map", map, method, "sums", vector);
+    }
+
+    private static Vector filled(int length, long value) {
+        return Vector.of(LongStream.generate(() -> value).limit(length).toArray());
+    }
+
+    @Override
+    public void finish() {
+        finishing = true;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return finished;
+    }
+}
