@@ -2,6 +2,7 @@ package io.muster.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
@@ -13,6 +14,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -83,6 +85,12 @@ class RedisPortIT {
 
         assertThat(report).contains("PING_INLINE", "HSET").doesNotContain("WARNING", "ERR");
         assertThat(muster.counter("counter:__rand_int__").get()).isEqualTo(3200);
+    }
+
+    @Test
+    void mustersOwnClientLearnsThatThisIsTheWrongPort() {
+        assertThatThrownBy(Muster.builder().addresses("127.0.0.1:" + port).deadline(Duration.ofSeconds(2))::connect)
+                .hasMessageContaining("does not speak Muster's protocol");
     }
 
     @Test

@@ -60,14 +60,14 @@ class RedisCallTest {
     }
 
     @Test
-    void aPipelineStopsAtLongRepliesAndATransactionSaysThatItRan() {
+    void aPipelineStopsAtLongRepliesAndATransactionLeavesOutThoseThatDoNotFit() {
         run("SET k " + "x".repeat(9 << 20));
 
         assertThat(((List<?>) group.call(script(reader(), false, "GET k", "GET k"))).getFirst())
                 .isEqualTo(1L);
         assertThat(run("MGET k k")).startsWith("-ERR the reply is over");
-        assertThat(group.message(script(generated(2, 1), true, "GET k", "GET k", "DEL k")))
-                .startsWith("the transaction ran");
+        assertThat(replies(group.call(script(generated(2, 1), true, "GET k", "GET k", "STRLEN k", "DEL k"))))
+                .matches("\\$9437184 x+ (-NOREPLY the transaction ran[^-:]*){2} :1");
         assertThat(group.state.objectCount()).isZero();
     }
 

@@ -60,7 +60,7 @@ final class RedisLimits {
         expect(
                 "a transaction whose replies are too large says that it ran",
                 "MULTI\r\nGET {big}a\r\nGET {big}b\r\nINCR {big}n\r\nEXEC\r\nEXISTS {big}n\r\n",
-                "\\+OK\r\n(\\+QUEUED\r\n){3}-FAILED the transaction ran.*\r\n:1\r\n");
+                "\\+OK\r\n(\\+QUEUED\r\n){3}\\*3\r\n\\$9437184\r\na+\r\n-NOREPLY the transaction ran.*\r\n:1\r\n:1\r\n");
     }
 
     /** Together these would hold more than the node's heap. Those that are let be must be closed in the end. */

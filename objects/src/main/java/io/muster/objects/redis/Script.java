@@ -24,10 +24,15 @@ public record Script(int version, boolean whole, List<Step> steps) {
     public static final String TYPE = "@redis";
     public static final String METHOD = "run";
 
+    public static final int MAX_STEPS = 10_000;
+
     /** Leaves room in the result for one more reply of any size. */
     private static final int LONG_REPLIES_BYTES = 24 << 10;
 
     private static final int MAX_REPLIES_BYTES = Limits.MAX_PAYLOAD_BYTES - 32;
+
+    private static final byte[] LEFT_OUT =
+            "-NOREPLY the transaction ran, but this reply is past its 16 MiB\r\n".getBytes(UTF_8);
 
     @SuppressWarnings("ArrayRecordComponent")
     public record Step(Command command, byte[][] words) {}
@@ -51,7 +56,7 @@ public record Script(int version, boolean whole, List<Step> steps) {
         int version = in.u8();
         boolean whole = in.bool();
         List<Step> steps = new ArrayList<>();
-        for (int left = in.count(); left > 0; left--) {
+        for (int left = in.upTo(MAX_STEPS); left > 0; left--) {
             byte[][] words = new byte[in.count()][];
             for (int i = 0; i < words.length; i++) {
                 words[i] = in.raw(in.upTo(Command.MAX_WORD_BYTES));
@@ -70,24 +75,40 @@ public record Script(int version, boolean whole, List<Step> steps) {
         if (whole && space.isFull() && !onlyReads()) {
             return Status.FULL.result("a node is short of memory or disk, so the transaction did not run");
         }
-        Resp replies = new Resp(new ByteWriter(), version);
+        ByteWriter replies = new ByteWriter();
+        long ran = whole ? runAll(space, replies) : runSome(space, replies);
+        return Values.result(List.of(ran, replies.toArray()));
+    }
+
+    private int runSome(Keyspace space, ByteWriter replies) {
         Resp reply = new Resp(new ByteWriter(), version);
-        long ran = 0;
-        for (Step step : steps) {
-            if (!whole && replies.out().size() >= LONG_REPLIES_BYTES) {
-                break;
-            }
-            if (!isOverLimit(replies) || !step.command.onlyReads()) {
-                run(step, space, reply);
-            }
-            if (!isOverLimit(replies)) {
-                replies.out().raw(reply.out().array(), 0, reply.out().size());
-            }
-            ran++;
+        int ran = 0;
+        for (; ran < steps.size() && replies.size() < LONG_REPLIES_BYTES; ran++) {
+            run(steps.get(ran), space, reply);
+            replies.raw(reply.out().array(), 0, reply.out().size());
         }
-        return isOverLimit(replies) && whole
-                ? Status.FAILED.result("the transaction ran, but its replies are over the limit of 16 MiB")
-                : Values.result(List.of(ran, replies.out().toArray()));
+        return ran;
+    }
+
+    /** Every change is made and every command answered, though perhaps only to say that its reply did not fit. */
+    private int runAll(Keyspace space, ByteWriter replies) {
+        Resp reply = new Resp(new ByteWriter(), version);
+        boolean overflowed = false;
+        for (int i = 0; i < steps.size(); i++) {
+            long room = MAX_REPLIES_BYTES - replies.size() - (long) (steps.size() - i - 1) * LEFT_OUT.length;
+            // Skipped, or else ten thousand reads could each copy 16 MiB for nothing.
+            boolean skipped = overflowed && steps.get(i).command.onlyReads();
+            if (!skipped) {
+                run(steps.get(i), space, reply);
+            }
+            if (skipped || reply.out().size() > room) {
+                overflowed = true;
+                replies.raw(LEFT_OUT);
+            } else {
+                replies.raw(reply.out().array(), 0, reply.out().size());
+            }
+        }
+        return steps.size();
     }
 
     static boolean isOverLimit(Resp reply) {

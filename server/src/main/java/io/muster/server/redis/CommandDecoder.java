@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.muster.objects.redis.Command;
 import io.muster.objects.redis.RedisError;
+import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -66,6 +67,9 @@ final class CommandDecoder extends ByteToMessageDecoder {
     /** Returns whether a command is complete. */
     private boolean read(ByteBuf in) {
         if (wordsLeft == 0) {
+            if (isMustersHello(in)) {
+                throw error("this is the node's Redis port");
+            }
             String line = line(in);
             if (line == null) {
                 return false;
@@ -80,6 +84,14 @@ final class CommandDecoder extends ByteToMessageDecoder {
             wordsLeft--;
         }
         return wordsLeft == 0 && !words.isEmpty();
+    }
+
+    /** It holds no line break, so a client that dialed the wrong port would hear nothing at all. */
+    private static boolean isMustersHello(ByteBuf in) {
+        int at = in.readerIndex();
+        return in.readableBytes() >= 2 * Integer.BYTES + 1
+                && in.getByte(at + Integer.BYTES) == Frames.HELLO
+                && in.getIntLE(at + Integer.BYTES + 1) == Frames.MAGIC;
     }
 
     private boolean readWord(ByteBuf in) {

@@ -8,7 +8,6 @@ import java.util.Objects;
 
 /** The commands between MULTI and EXEC. They must fit one call, or else none of them runs. */
 final class Transaction {
-    private static final int MAX_COMMANDS = 10_000;
 
     private final List<Script.Step> steps = new ArrayList<>();
     private int slot = Request.NO_SLOT;
@@ -24,8 +23,8 @@ final class Transaction {
         if (slot != Request.NO_SLOT && request.slot != slot) {
             throw spoil(RedisError.crossSlot());
         }
-        if (steps.size() == MAX_COMMANDS || weight + request.weight > CommandDecoder.MAX_COMMAND_BYTES) {
-            throw spoil(new RedisError("ERR a transaction takes " + MAX_COMMANDS + " commands and 16 MiB at most"));
+        if (steps.size() == Script.MAX_STEPS || weight + request.weight > CommandDecoder.MAX_COMMAND_BYTES) {
+            throw spoil(new RedisError("ERR a transaction takes " + Script.MAX_STEPS + " commands and 16 MiB at most"));
         }
         slot = request.slot;
         weight += request.weight;
