@@ -25,13 +25,14 @@ final class Canonical {
 
     /** Reads a value, and returns a successful result that holds it. */
     static byte[] result(ByteReader in) {
-        ByteWriter out = Results.begin(Math.min(in.remaining(), 1024) + 16);
+        // A large value is nearly always the last argument, and already canonical, so it will fill the array exactly.
+        ByteWriter out = Results.begin(in.remaining() + (in.remaining() > 1024 ? 0 : 16));
         copy(in, out, 0);
         if (out.size() > MAX_VALUE_BYTES) {
             throw new Refusal(
                     Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
         }
-        return out.toArray();
+        return out.size() == out.array().length ? out.array() : out.toArray();
     }
 
     static Refusal repeated(Key key) {
@@ -54,7 +55,7 @@ final class Canonical {
                 int length = in.count();
                 out.varint(length).raw(in.array(), in.skip(length), length);
             }
-            case Values.LONGS -> PackedLongs.write(out, PackedLongs.read(in));
+            case Values.LONGS -> PackedLongs.repack(in, out);
             case Values.DOUBLES -> copyDoubles(in, out);
             case Values.SPARSE_LONGS, Values.SPARSE_DOUBLES -> copySparse(in, out, tag);
             case Values.LIST -> {

@@ -6,6 +6,8 @@ import java.util.Arrays;
 /** A growing byte array with the encodings that every format here shares. Not thread-safe. */
 public final class ByteWriter {
     private static final int KEPT_CAPACITY = 1 << 20;
+    /** Spare room after a large value, so that the few fields behind it do not double the array. */
+    private static final int TRAILER_BYTES = 128;
 
     private byte[] bytes;
     private int size;
@@ -54,7 +56,7 @@ public final class ByteWriter {
     public int reserve(int count) {
         int at = size;
         if (count > bytes.length - at) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(at, count), bytes.length * 2));
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(at + TRAILER_BYTES, count), bytes.length * 2));
         }
         size = at + count;
         return at;

@@ -8,6 +8,8 @@ import java.nio.ByteOrder;
  * unsigned; 2, 4 and 8 are signed. One width for the whole vector keeps packing and merging free of branches.
  */
 public final class PackedLongs {
+    private static final int BLOCK = 256;
+
     private PackedLongs() {}
 
     public static void write(ByteWriter out, long[] values) {
@@ -46,6 +48,32 @@ public final class PackedLongs {
         long[] values = new long[count];
         unpack(in.array(), at, width, values, count);
         return values;
+    }
+
+    /** Writes the vector again at the narrowest width, which is one copy if it has that already. */
+    public static void repack(ByteReader in, ByteWriter out) {
+        int count = in.upTo(Limits.MAX_VECTOR_LENGTH);
+        int width = readWidth(in);
+        int at = in.skip(count * width);
+        if (isNarrowest(in.array(), at, width, count)) {
+            out.varint(count).u8(width).raw(in.array(), at, count * width);
+        } else {
+            long[] values = new long[count];
+            unpack(in.array(), at, width, values, count);
+            write(out, values);
+        }
+    }
+
+    /** Looks a block at a time, since the first block usually settles it. */
+    private static boolean isNarrowest(byte[] bytes, int at, int width, int count) {
+        for (int done = 0; done < count; done += BLOCK) {
+            long[] block = new long[Math.min(BLOCK, count - done)];
+            unpack(bytes, at + done * width, width, block, block.length);
+            if (widthOf(block) == width) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static int readWidth(ByteReader in) {

@@ -26,6 +26,8 @@ public final class Values {
     public static final int LIST = 11;
     public static final int MAP = 12;
 
+    private static final int MAX_RESERVED_ENTRIES = 1 << 20;
+
     private Values() {}
 
     /** Writes a value, or throws {@link IllegalArgumentException} if it has no encoding. */
@@ -138,8 +140,11 @@ public final class Values {
                 yield list;
             }
             case MAP -> {
-                Map<String, @Nullable Object> map = new LinkedHashMap<>();
-                for (int left = in.count(); left > 0; left--) {
+                int count = in.count();
+                // Only the outermost count is believed, so that nested false ones cannot each reserve a large table.
+                Map<String, @Nullable Object> map =
+                        new LinkedHashMap<>(depth == 0 ? 2 * Math.min(count, MAX_RESERVED_ENTRIES) : 16);
+                for (int left = count; left > 0; left--) {
                     map.put(in.text(), read(in, depth + 1));
                 }
                 yield map;
