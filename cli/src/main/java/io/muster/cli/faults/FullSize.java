@@ -27,10 +27,12 @@ final class FullSize {
         underHotLoad(trial);
         long began = trial.recorder.now();
         ProcessFaults.killHotPrimaries(trial);
-        trial.figure("worst wait in ms through kills", Report.worstWaitMillis(trial.exchangesSince(began)));
-        trial.figure(
-                "calls a second through kills",
-                TimeUnit.SECONDS.toNanos(trial.exchangesSince(began).size()) / (trial.recorder.now() - began));
+        long ended = trial.recorder.now(); // Before the record is copied, which takes a second or so.
+        List<Exchange> throughKills = trial.exchangesSince(began);
+        long answered =
+                throughKills.stream().filter(call -> call.answered() <= ended).count();
+        trial.figure("worst wait in ms through kills", Report.worstWaitMillis(throughKills));
+        trial.figure("calls a second through kills", TimeUnit.SECONDS.toNanos(answered) / (ended - began));
         began = trial.recorder.now();
         Machine primary = trial.hotPrimary();
         primary.pause();
