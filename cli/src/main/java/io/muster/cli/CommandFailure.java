@@ -3,6 +3,11 @@ package io.muster.cli;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.util.Locale;
 
 /** Ends a command with one line on stderr and an exit status. */
@@ -46,6 +51,18 @@ public final class CommandFailure extends RuntimeException {
         return answered
                 ? refused(failure.getMessage() + " (" + kind + ")")
                 : noAnswer(String.valueOf(failure.getMessage()));
+    }
+
+    /** These exceptions' messages hold only a path. */
+    static CommandFailure of(IOException failure) {
+        return refused(
+                switch (failure) {
+                    case NoSuchFileException _ -> failure.getMessage() + " does not exist";
+                    case FileAlreadyExistsException _ -> failure.getMessage() + " already exists";
+                    case NotDirectoryException _ -> failure.getMessage() + " is not a folder";
+                    case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
+                    default -> failure.toString();
+                });
     }
 
     public int exitStatus() {

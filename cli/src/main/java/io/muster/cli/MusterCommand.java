@@ -10,15 +10,20 @@ import io.muster.client.MusterException;
 import io.muster.server.StartFailure;
 import io.muster.server.net.Address;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code muster} command. Each subcommand is a class of its own, listed here. */
 @Command(
@@ -36,8 +41,9 @@ import picocli.CommandLine.ScopeType;
             "1:refused, or a check failed",
             "2:wrong usage",
             "3:no answer in time, so the outcome is unknown"
-        },
-        subcommands = {
+        })
+public final class MusterCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             ForestCommand.class,
             LocalCommand.class,
@@ -60,22 +66,32 @@ import picocli.CommandLine.ScopeType;
             ForceRecoveryCommand.class,
             SimulateCommand.class,
             FaultsCommand.class,
-            CommandLine.HelpCommand.class,
-        })
-public final class MusterCommand {
+            CommandLine.HelpCommand.class);
+
     private MusterCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        System.exit(commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
     }
 
-    static CommandLine commandLine() {
-        return new CommandLine(new MusterCommand())
-                .setExpandAtFiles(false)
+    /** Reading every subcommand's options would take longer than most commands do, so a known name spares the rest. */
+    static CommandLine commandLine(String firstWord) {
+        CommandLine muster = new CommandLine(new MusterCommand());
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type ->
+                        type != CommandLine.HelpCommand.class && nameOf(type).equals(firstWord))
+                .toList();
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(muster::addSubcommand);
+        return muster.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(Address.class, MusterCommand::address)
+                .setParameterExceptionHandler(MusterCommand::explainUsage)
                 .setExecutionExceptionHandler(MusterCommand::explain);
+    }
+
+    private static String nameOf(Class<?> subcommand) {
+        return Objects.requireNonNull(subcommand.getAnnotation(Command.class)).name();
     }
 
     private static Address address(String text) {
@@ -84,6 +100,21 @@ public final class MusterCommand {
         } catch (IllegalArgumentException e) {
             throw new CommandLine.TypeConversionException(e.getMessage());
         }
+    }
+
+    /** A page of help would push the mistake off the screen. It is shown only when there is nothing else to say. */
+    private static int explainUsage(ParameterException mistake, String[] arguments) {
+        CommandLine command = mistake.getCommandLine();
+        PrintWriter err = command.getErr();
+        err.println("muster: " + mistake.getMessage());
+        if (!(mistake instanceof UnmatchedArgumentException)
+                && !command.getSubcommands().isEmpty()) {
+            command.usage(err);
+        } else {
+            UnmatchedArgumentException.printSuggestions(mistake, err);
+            err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+        }
+        return CommandFailure.WRONG_USAGE;
     }
 
     /** Expected failures get one line. Anything else is a bug, and keeps its stack trace. */
@@ -96,8 +127,8 @@ public final class MusterCommand {
             case MusterException call -> CommandFailure.of(call);
             case StartFailure start -> CommandFailure.refused(String.valueOf(start.getMessage()));
             case GeneralSecurityException bad -> CommandFailure.refused(String.valueOf(bad.getMessage()));
-            case IOException io -> CommandFailure.refused(io.toString());
-            case UncheckedIOException io -> CommandFailure.refused(String.valueOf(io.getCause()));
+            case IOException io -> CommandFailure.of(io);
+            case UncheckedIOException io -> CommandFailure.of(Objects.requireNonNull(io.getCause()));
             default -> throw failure;
         };
         command.getErr().println("muster: " + explained.getMessage());

@@ -13,6 +13,7 @@ import io.muster.server.net.Address;
 import io.muster.state.Slots;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -21,10 +22,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every node of a cluster how it is, all at once. It needs neither the directory nor any majority. */
@@ -37,6 +40,7 @@ public final class Survey {
     private final List<String> seeds;
     private final Supplier<Muster.Builder> clients;
     private final Duration timeout;
+    private final Map<String, String> failures = new ConcurrentHashMap<>();
     private volatile @Nullable MusterException denial;
 
     /** A node that takes longer than {@code timeout} counts as down. */
@@ -48,7 +52,13 @@ public final class Survey {
 
     /** Throws {@link CommandFailure} if none of the given nodes answers. */
     public ClusterView take() {
-        return tryTake().orElseThrow(() -> CommandFailure.noAnswer("no node answers at " + String.join(", ", seeds)));
+        return tryTake()
+                .orElseThrow(() -> CommandFailure.noAnswer(seeds.stream()
+                        .map(seed -> seed + " (" + failures.get(seed) + ")")
+                        .collect(Collectors.joining(
+                                ", ",
+                                "no node answers at ",
+                                ". Name a running one with --cluster, or see `muster local start`."))));
     }
 
     public Optional<ClusterView> tryTake() {
@@ -137,8 +147,10 @@ public final class Survey {
             if (e.status() == Status.DENIED) {
                 denial = e;
             }
+            failures.put(address, String.valueOf(e.getMessage()));
             return Optional.empty();
-        } catch (IOException _) {
+        } catch (IOException e) {
+            failures.put(address, e instanceof UnknownHostException ? "unknown host" : String.valueOf(e.getMessage()));
             return Optional.empty();
         }
     }

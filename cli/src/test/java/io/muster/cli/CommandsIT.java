@@ -99,9 +99,13 @@ class CommandsIT {
         shell.run("call counter c add 1 --nonsense").fails(2, "--nonsense");
         shell.run("status --cluster nowhere").fails(2, "HOST:PORT");
         shell.run("force-recovery 0").fails(2, "--accept-data-loss");
+        shell.run("stats").fails(2, "Did you mean", "status");
+        shell.run("local start --cpus 99999 --dir", scratch.resolve("unmade")).fails(2, "this machine's CPUs");
+        assertThat(scratch.resolve("unmade")).doesNotExist();
+        shell.run("backup", scratch.resolve("unmade/file")).fails(1, "unmade does not exist");
         String closed = "127.0.0.1:" + SparePorts.reserve();
         shell.run("call counter c get --timeout 300ms --cluster", closed).fails(3, closed);
-        shell.run("status --cluster", closed).fails(3, closed);
+        shell.run("status --cluster", closed).fails(3, closed, "refused");
     }
 
     @Test

@@ -11,7 +11,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
 class NodeSettingsTest {
-    private final CommandLine muster = MusterCommand.commandLine();
+    private final CommandLine muster = MusterCommand.commandLine("node");
     private final CommandSpec spec = muster.getSubcommands().get("node").getCommandSpec();
 
     @Test

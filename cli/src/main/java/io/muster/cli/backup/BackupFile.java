@@ -24,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -54,7 +55,8 @@ final class BackupFile {
 
         Writer(Path file, String label) throws IOException {
             this.file = file.toAbsolutePath();
-            partial = Files.createTempFile(this.file.getParent(), file.getFileName() + ".", ".partial");
+            partial = Files.createTempFile(
+                    Objects.requireNonNull(this.file.getParent()).toRealPath(), file.getFileName() + ".", ".partial");
             partial.toFile().deleteOnExit(); // Ctrl-C skips close().
             channel = FileChannel.open(partial, StandardOpenOption.WRITE);
             out = new DataOutputStream(

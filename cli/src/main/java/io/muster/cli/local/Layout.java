@@ -27,11 +27,6 @@ record Layout(String clusterId, int port, int nodes, List<String> cpus, List<Str
             throw CommandFailure.wrongUsage(
                     nodes + " ports from " + port + " do not fit between 1 and " + Address.MAX_PORT);
         }
-        for (String list : cpus) {
-            if (!list.matches("\\d+(-\\d+)?(,\\d+(-\\d+)?)*")) {
-                throw CommandFailure.wrongUsage("'" + list + "' is not a list of CPUs such as 0-3 or 0,2");
-            }
-        }
     }
 
     static boolean existsIn(Path directory) {

@@ -203,6 +203,10 @@ public final class LocalCluster implements AutoCloseable {
         return layout.port();
     }
 
+    List<String> nodeFlags() {
+        return layout.nodeFlags();
+    }
+
     /** Applies to nodes that start from now on. */
     synchronized void pinTo(List<String> cpus) throws IOException {
         try (FileChannel _ = lock()) {

@@ -55,9 +55,20 @@ public final class LocalCommand {
                 description = "For a new cluster: demands TLS and tokens, which it makes in D/credentials.")
         private boolean secure;
 
+        /** The folder remembers the lists, so a bad one would spoil later starts too. */
+        void checkCpus() throws IOException, InterruptedException {
+            for (String list : cpus) {
+                Process trial = new ProcessBuilder("taskset", "-c", list, "true").start();
+                CommandFailure.requireUsage(
+                        trial.waitFor() == 0,
+                        "'" + list + "' is not a list of this machine's CPUs, such as 0-3 or 0,2");
+            }
+        }
+
         List<String> nodeFlags() {
             List<String> flags = new ArrayList<>();
             if (repairAfter != null) {
+                CommandFailure.requireUsage(repairAfter.toSeconds() >= 1, "--repair-after must be 1s or more");
                 flags.add("--repair-after=" + repairAfter.toSeconds() + "s");
             }
             if (secure) {
@@ -78,7 +89,8 @@ public final class LocalCommand {
             @Option(names = "--only", paramLabel = "I", description = "Starts just this node of an existing cluster.")
                     @Nullable
                     Integer only)
-            throws IOException {
+            throws IOException, InterruptedException {
+        shape.checkCpus();
         if (only == null && !LocalCluster.existsIn(folder.path)) {
             int nodes = Objects.requireNonNullElse(shape.nodes, DEFAULT_NODES);
             int port = Objects.requireNonNullElse(shape.port, DEFAULT_PORT);
@@ -94,6 +106,9 @@ public final class LocalCommand {
         }
         if (shape.secure && !cluster.isSecure()) {
             throw CommandFailure.refused(folder.path + " holds a cluster that was created without --secure");
+        }
+        if (!cluster.nodeFlags().containsAll(shape.nodeFlags())) {
+            throw CommandFailure.refused(folder.path + " holds a cluster that was created with another --repair-after");
         }
         if (!shape.cpus.isEmpty()) {
             cluster.pinTo(shape.cpus);
