@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Times every method of every object, in its blocking and its asynchronous form, at sizes far apart. */
@@ -28,17 +29,18 @@ public final class Methods {
         try (Muster muster = site.client().connect()) {
             warmUp(new Catalogue(muster, new Sheet(_ -> {}, findings, 0)), options.warmup(), findings);
             log.println("measuring");
-            Catalogue catalogue = new Catalogue(muster, new Sheet(rows::add, findings, budgetNanos));
+            Consumer<Row> keep = rows::add;
+            Catalogue catalogue = new Catalogue(muster, new Sheet(keep.andThen(log::println), findings, budgetNanos));
             catalogue.timeCoordination();
             for (int bytes : upTo(options.bytes(), VALUE_BYTES)) {
-                log.println("values of " + bytes + " bytes");
+
                 catalogue.timeValues(vector(bytes, options.seed()));
                 try (Muster named = site.client().clientName("saver-" + bytes).connect()) {
                     catalogue.timeCheckpoints(named, bytes);
                 }
             }
             for (int keys : upTo(options.objects(), MAP_KEYS)) {
-                log.println("a map of " + keys + " keys");
+
                 catalogue.timeMap(keys);
             }
         }
