@@ -56,6 +56,7 @@ final class ForestOptions {
         if ((csv == null) != (label == null || label.isBlank())) {
             throw CommandFailure.wrongUsage("--csv FILE and --label COLUMN go together");
         }
+        CommandFailure.requireUsage(csv != null || ignored.isEmpty(), "--ignore needs --csv");
         try {
             Table table = csv == null || label == null ? Table.synthetic(seed) : CsvFile.read(csv, label, ignored);
             return new Job(new Recipe(new Dataset(table), trees, depth, seed), workers);

@@ -38,6 +38,12 @@ public final class CsvFile {
                     matches.length + " columns are called '" + label + "': rename all but one");
         }
         labelColumn = matches[0];
+        for (String name : ignored) {
+            if (header.stream().noneMatch(name::equalsIgnoreCase)) {
+                throw new IllegalArgumentException("there is no column '" + name + "' to ignore: the header is "
+                        + shortened(String.join(", ", header)));
+            }
+        }
         // A column with no name is a margin, or the row numbers that R and pandas write.
         // Taking features in the order of their names gives one model however the columns are arranged.
         featureColumns = IntStream.range(0, header.size())

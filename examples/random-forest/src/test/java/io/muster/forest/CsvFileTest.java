@@ -39,11 +39,16 @@ class CsvFileTest {
         assertThatThrownBy(() -> read("a,kind\n1,5,x\n")).hasMessageContaining("line 2 has 3 cells");
         assertThatThrownBy(() -> read("a,kind\n1,\n")).hasMessageContaining("line 2 has no label");
         assertThatThrownBy(() -> read("a,kind\n1,\"x\n2,y\n")).hasMessageContaining("line 2");
+        assertThatThrownBy(() -> read("id,a,kind\n1,2,x\n", List.of("idd"))).hasMessageContaining("no column 'idd'");
         assertThatThrownBy(() -> CsvFile.read(folder.resolve("none"), "kind", List.of()))
                 .hasMessageContaining("does not exist");
     }
 
     private Table read(String text) throws IOException {
-        return CsvFile.read(Files.writeString(folder.resolve("data.csv"), text), "kind", List.of("note"));
+        return read(text, text.contains("Note") ? List.of("note") : List.of());
+    }
+
+    private Table read(String text, List<String> ignored) throws IOException {
+        return CsvFile.read(Files.writeString(folder.resolve("data.csv"), text), "kind", ignored);
     }
 }
