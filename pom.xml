@@ -34,6 +34,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Few tests run long enough to repay the optimizing compiler. -->
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC</argLine>
     <errorprone.checks>-XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.checks>
   </properties>
 
@@ -100,17 +102,7 @@
             <execution><goals><goal>jar</goal></goals></execution>
           </executions>
         </plugin>
-        <plugin>
-          <artifactId>maven-failsafe-plugin</artifactId>
-          <version>3.5.4</version>
-          <configuration>
-            <!-- Nothing here lives long enough to repay the optimizing compiler. -->
-            <argLine>-XX:TieredStopAtLevel=1</argLine>
-            <environmentVariables>
-              <MUSTER_JAVA_OPTS>-XX:TieredStopAtLevel=1 -Xms64m -Xmx2g</MUSTER_JAVA_OPTS>
-            </environmentVariables>
-          </configuration>
-        </plugin>
+        <plugin><artifactId>maven-failsafe-plugin</artifactId><version>3.5.4</version></plugin>
         <plugin>
           <groupId>com.diffplug.spotless</groupId>
           <artifactId>spotless-maven-plugin</artifactId>

@@ -60,6 +60,15 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${project.build.directory}/muster.jar</classesDirectory>
+          <systemPropertyVariables>
+            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <MUSTER_JAVA_OPTS>-XX:TieredStopAtLevel=1 -Xms64m -Xmx2g</MUSTER_JAVA_OPTS>
+          </environmentVariables>
+        </configuration>
         <executions>
           <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
         </executions>

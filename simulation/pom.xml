@@ -8,6 +8,10 @@
   </parent>
   <artifactId>muster-simulation</artifactId>
   <description>The deterministic simulator.</description>
+  <properties>
+    <!-- These tests do repay the optimizing compiler. -->
+    <argLine>-XX:+UseParallelGC</argLine>
+  </properties>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>

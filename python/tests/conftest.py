@@ -17,6 +17,9 @@ import muster
 
 ROOT = Path(__file__).resolve().parents[2]
 
+# These nodes do not live long enough to repay the optimizing compiler.
+os.environ.setdefault("MUSTER_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xms64m")
+
 
 def command(*arguments):
     return subprocess.run([ROOT / "muster", *map(str, arguments)], check=True, stdout=subprocess.PIPE, text=True).stdout

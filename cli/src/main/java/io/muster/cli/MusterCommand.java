@@ -81,7 +81,7 @@ public final class MusterCommand {
                 .filter(type ->
                         type != CommandLine.HelpCommand.class && nameOf(type).equals(firstWord))
                 .toList();
-        (named.isEmpty() ? SUBCOMMANDS : named).forEach(muster::addSubcommand);
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(type -> muster.addSubcommand(new CommandLine(type)));
         return muster.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Durations::parse)

@@ -83,7 +83,7 @@ class JavaClientIT {
                 Files.newDirectoryStream(Path.of("../client/target"), "muster-client-*[0-9].jar")) {
             String jar = jars.iterator().next().toString();
             assertThat(Manual.run(
-                                    Shell.JAVA,
+                                    ThisProgram.JAVA,
                                     "--source",
                                     "17",
                                     "-cp",

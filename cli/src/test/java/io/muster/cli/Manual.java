@@ -40,7 +40,7 @@ final class Manual {
 
     /** What stands for {@code ./muster} in an example. */
     static String muster(String address) {
-        return "MUSTER_CLUSTER=%s %s -XX:TieredStopAtLevel=1 -jar target/muster.jar".formatted(address, Shell.JAVA);
+        return "MUSTER_CLUSTER=%s '%s'".formatted(address, String.join("' '", Shell.MUSTER));
     }
 
     /** Everything that the program printed, given that it succeeded. */

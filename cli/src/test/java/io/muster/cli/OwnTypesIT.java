@@ -66,7 +66,7 @@ class OwnTypesIT {
                 """.formatted(java.get(2) + java.get(3)));
         String classPath = "target/muster.jar" + File.pathSeparator + jar;
         assertThat(Manual.run(
-                                Shell.JAVA,
+                                ThisProgram.JAVA,
                                 "-cp",
                                 classPath,
                                 worker.toString(),

@@ -14,8 +14,8 @@ import java.util.Map;
 
 /** Runs the built jar as a user would. */
 record Shell(Path scratch, Map<String, String> environment) {
-    static final String JAVA =
-            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    /** The command line up to Muster's own arguments. */
+    static final List<String> MUSTER = muster("-XX:SharedArchiveFile=" + ClassArchives.COMMANDS);
 
     Shell(Path scratch) {
         this(scratch, Map.of());
@@ -51,6 +51,18 @@ record Shell(Path scratch, Map<String, String> environment) {
         }
     }
 
+    static List<String> muster(String archiveFlag) {
+        return List.of(
+                ThisProgram.JAVA,
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-XX:-UsePerfData",
+                "-Xlog:disable",
+                archiveFlag,
+                "-jar",
+                ThisProgram.JAR.toString());
+    }
+
     Shell with(String variable, String value) {
         Map<String, String> more = new HashMap<>(environment);
         more.put(variable, value);
@@ -65,13 +77,7 @@ record Shell(Path scratch, Map<String, String> environment) {
     }
 
     Started start(String line, Object... words) {
-        List<String> command = new ArrayList<>(List.of(
-                JAVA,
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-XX:-UsePerfData",
-                "-jar",
-                Path.of("target/muster.jar").toAbsolutePath().toString()));
+        List<String> command = new ArrayList<>(MUSTER);
         command.addAll(List.of(line.split(" ")));
         List.of(words).forEach(word -> command.add(word.toString()));
         try {

@@ -3,8 +3,8 @@ package io.muster.cli.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.cli.MusterCommand;
+import io.muster.cli.ThisProgram;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,11 +23,10 @@ final class Programs {
     }
 
     static List<String> java(List<String> jvmFlags, Class<?> main, List<String> arguments) {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         return Stream.of(
-                        List.of(java, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
+                        List.of(ThisProgram.JAVA, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
                         jvmFlags,
-                        List.of("-cp", System.getProperty("java.class.path"), main.getName()),
+                        List.of("-cp", ThisProgram.JAR.toString(), main.getName()),
                         arguments)
                 .flatMap(List::stream)
                 .toList();

@@ -3,15 +3,21 @@ package io.muster.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.muster.cli.ThisProgram;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
 /** The JVM flags of a node that shares this machine with others: those of any node, and its share of the machine. */
 public final class JvmFlags {
+    /** Halves the work of a node's start, where somebody has made it with {@code -XX:ArchiveClassesAtExit}. */
+    public static final Path CLASS_ARCHIVE = ThisProgram.JAR.resolveSibling("nodes.jsa");
+
     private static final int MIN_HEAP_MIB = 256;
     private static final int MAX_HEAP_MIB = 8192;
     private static final int MAX_CORES = 8;
@@ -37,6 +43,9 @@ public final class JvmFlags {
         if (!pinnedToCpus) {
             int cores = Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 1, MAX_CORES);
             flags.add("-XX:ActiveProcessorCount=" + cores);
+        }
+        if (Files.exists(CLASS_ARCHIVE)) {
+            flags.add("-XX:SharedArchiveFile=" + CLASS_ARCHIVE);
         }
         String extra = System.getenv().getOrDefault("MUSTER_JAVA_OPTS", "").strip();
         if (!extra.isEmpty()) {

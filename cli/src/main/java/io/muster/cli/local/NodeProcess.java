@@ -3,6 +3,7 @@ package io.muster.cli.local;
 import io.muster.cli.CommandFailure;
 import io.muster.cli.MusterCommand;
 import io.muster.cli.Patience;
+import io.muster.cli.ThisProgram;
 import io.muster.server.net.Address;
 import java.io.File;
 import java.io.IOException;
@@ -15,10 +16,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One node of a local cluster: its folder, its address, and its process if it has one. */
@@ -136,7 +135,7 @@ public final class NodeProcess {
                 .limit(1)
                 .forEach(command::add);
         command.addAll(pinning);
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(ThisProgram.JAVA);
         command.addAll(jvmFlags);
         command.addAll(List.of(MusterCommand.class.getName(), "node", dataFlag(), "--listen=" + address));
         command.addAll(nodeFlags);
@@ -144,7 +143,7 @@ public final class NodeProcess {
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log().toFile()));
-        builder.environment().put("CLASSPATH", classPath());
+        builder.environment().put("CLASSPATH", ThisProgram.JAR.toString());
         Process process = builder.start();
         process.getOutputStream().close();
         Files.writeString(pidFile(), process.pid() + "\n");
@@ -189,11 +188,5 @@ public final class NodeProcess {
 
     private Path pidFile() {
         return folder.resolve("pid");
-    }
-
-    private static String classPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
     }
 }

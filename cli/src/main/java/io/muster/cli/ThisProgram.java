@@ -1,0 +1,19 @@
+package io.muster.cli;
+
+import java.net.URI;
+import java.nio.file.Path;
+
+/** What it takes to run this program again in another process. */
+public final class ThisProgram {
+    public static final String JAVA =
+            Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
+    /** The one jar that holds all of Muster. */
+    public static final Path JAR = Path.of(URI.create(ThisProgram.class
+            .getProtectionDomain()
+            .getCodeSource()
+            .getLocation()
+            .toString()));
+
+    private ThisProgram() {}
+}
