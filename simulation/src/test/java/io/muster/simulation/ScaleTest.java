@@ -13,15 +13,23 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import io.muster.state.Slots;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -114,6 +122,49 @@ class ScaleTest {
         assertThat(call(add)).isEqualTo(Result.ok(2));
         assertThat(cluster.health().primaryOf(Slots.DIRECTORY)).isNegative();
         assertThat(cluster.newestMap()).isEqualTo(map);
+    }
+
+    @Test
+    void everyNodesCallsAreRightWhileNodesDie() {
+        until(() -> cluster.health().isHealthy());
+        Map<Machine, Set<Machine>> peers = new HashMap<>();
+        cluster.network().drop(packet -> {
+            peers.computeIfAbsent(packet.from(), _ -> new HashSet<>()).add(packet.to());
+            return false;
+        });
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        Random random = new Random(1);
+        List<SimulatedClient> clients = cluster.machines().stream()
+                .map(home -> cluster.connect(
+                        "client", cluster.builder().addresses(home.address()).preferGivenAddresses(), null))
+                .toList();
+        List<Answer> answers = new ArrayList<>();
+
+        for (int step = 0; step < 30; step++) {
+            if (step == 10) {
+                IntStream.range(0, NODES)
+                        .filter(node -> node % 99 == 4)
+                        .forEach(node -> cluster.machineOf(node).cutPower());
+            }
+            for (SimulatedClient client : clients) {
+                long sentAt = world.now();
+                answers.add(client.call(Request.of("counter", "c" + random.nextInt(100 * NODES), "add", 1)));
+                answers.getLast().then(_ -> waits.accept(world.now() - sentAt));
+            }
+            world.runFor(100 * MILLISECOND);
+        }
+        until(() -> waits.getCount() == answers.size());
+
+        IntSummaryStatistics links = peers.values().stream().mapToInt(Set::size).summaryStatistics();
+        System.out.printf(
+                "%d nodes under load: peers %.0f (most %d), worst wait %d ms, heap %d KB%n",
+                NODES,
+                links.getAverage(),
+                links.getMax(),
+                waits.getMax() / MILLISECOND,
+                (usedHeap() - heapBefore) / NODES / 1000);
+        assertThat(answers).allMatch(answer -> answer.result().isOk());
+        cluster.history().check();
     }
 
     /** By a client that has never connected before. */
