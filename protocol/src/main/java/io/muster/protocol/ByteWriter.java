@@ -41,6 +41,14 @@ public final class ByteWriter {
         }
     }
 
+    /** Empties the writer, and keeps even a huge array for as long as it is well used. */
+    public void refill() {
+        if (size < bytes.length / 8) {
+            clear();
+        }
+        size = 0;
+    }
+
     public byte[] toArray() {
         return Arrays.copyOf(bytes, size);
     }

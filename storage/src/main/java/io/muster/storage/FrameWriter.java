@@ -37,7 +37,7 @@ final class FrameWriter implements Closeable {
     }
 
     static ByteWriter resetFrame(ByteWriter frame) {
-        frame.clear();
+        frame.refill();
         frame.reserve(HEADER_BYTES);
         return frame;
     }
