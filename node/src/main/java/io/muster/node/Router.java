@@ -4,7 +4,7 @@ import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
-import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.CallSection;
 import io.muster.placement.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Replica;
@@ -41,7 +41,7 @@ final class Router {
 
     /** Hands calls to this node's own replica. */
     interface LocalCalls {
-        void accept(int from, int group, Envelopes.Kind kind, byte[] bytes, int offset, int length);
+        void accept(int from, CallSection calls);
     }
 
     private static final class Route {
@@ -98,16 +98,13 @@ final class Router {
     void forward(byte[] sections) {
         ByteReader in = new ByteReader(sections);
         while (in.hasMore()) {
-            int start = in.position();
-            Route route = route(in.natural());
-            Envelopes.Kind kind = Envelopes.Kind.read(in);
-            int length = in.count();
-            int offset = in.skip(length);
+            CallSection calls = CallSection.read(in);
+            Route route = route(calls.group());
             route.usedAt = clock.now();
             if (route.primary == self) {
-                local.accept(self, route.group, kind, sections, offset, length);
+                local.accept(self, calls);
             } else if (route.primary != Replica.NOBODY) {
-                junctions.beginCalls(route.primary, length).raw(sections, start, in.position() - start);
+                calls.write(junctions.beginCalls(route.primary, calls.length()));
             } else {
                 check(route);
             }

@@ -14,6 +14,7 @@ final class Ticker {
     private final long restingMillis;
     private long stirredAt;
     private long tickedAt;
+    private boolean hadInput;
 
     Ticker(NodeClock clock, NodeSettings settings) {
         this.clock = clock;
@@ -23,6 +24,7 @@ final class Ticker {
     }
 
     void stir() {
+        clock.advance(); // It stands still between turns, which may be long apart at rest.
         stirredAt = clock.now();
     }
 
@@ -39,5 +41,17 @@ final class Ticker {
             tickedAt = clock.now();
         }
         return due;
+    }
+
+    /** Calls or entries have come, so background work should make way. */
+    void noteInput() {
+        hadInput = true;
+    }
+
+    /** Whether any have come since this was last asked. */
+    boolean takeInput() {
+        boolean had = hadInput;
+        hadInput = false;
+        return had;
     }
 }

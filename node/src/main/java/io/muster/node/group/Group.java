@@ -3,7 +3,7 @@ package io.muster.node.group;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.node.link.Leadership;
-import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.CallSection;
 import io.muster.placement.ReplicaReport;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
@@ -157,13 +157,13 @@ public final class Group {
         return !dependants.isEmpty();
     }
 
-    void onCalls(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+    void onCalls(int from, CallSection calls) {
         noticeLeadership();
         if (primary == null) {
             tellLeadership(from);
         } else {
             interested.add(from);
-            primary.accept(kind, bytes, offset, length);
+            primary.accept(calls.kind(), calls.bytes(), calls.offset(), calls.length());
         }
     }
 

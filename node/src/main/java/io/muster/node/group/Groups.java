@@ -1,7 +1,8 @@
 package io.muster.node.group;
 
 import io.muster.node.link.Leadership;
-import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.CallSection;
+import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
@@ -93,12 +94,16 @@ public final class Groups {
                 .anyMatch(leader -> leader != null && leader.hasHeir());
     }
 
-    public void onCalls(int from, int id, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
-        Group group = find(id);
+    public List<ReplicaReport> reports() {
+        return all().stream().map(Group::report).toList();
+    }
+
+    public void onCalls(int from, CallSection calls) {
+        Group group = find(calls.group());
         if (group == null) {
-            onWhoLeads(from, id);
+            onWhoLeads(from, calls.group());
         } else {
-            group.onCalls(from, kind, bytes, offset, length);
+            group.onCalls(from, calls);
             activate(group);
         }
     }

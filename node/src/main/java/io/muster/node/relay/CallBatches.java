@@ -61,6 +61,6 @@ final class CallBatches {
     }
 
     private void addSection(int key, ByteWriter run) {
-        sections.varint(key / KINDS).varint(key % KINDS).varint(run.size()).raw(run.array(), 0, run.size());
+        new CallSection(key / KINDS, Envelopes.Kind.ofCode(key % KINDS), run.array(), 0, run.size()).write(sections);
     }
 }

@@ -37,7 +37,11 @@ public final class Envelopes {
         private static final List<Kind> ALL = List.of(values());
 
         public static Kind read(ByteReader in) {
-            return ALL.get(in.upTo(ALL.size() - 1));
+            return ofCode(in.upTo(ALL.size() - 1));
+        }
+
+        static Kind ofCode(int code) {
+            return ALL.get(code);
         }
 
         static Kind of(boolean read, boolean again) {

@@ -18,7 +18,7 @@ public interface Home {
     /** Addresses that clients may use. */
     List<String> addresses();
 
-    /** Sends sections, each a varint group, a {@link Envelopes.Kind}, a varint length and that many bytes of calls. */
+    /** Sends each of these {@link CallSection}s to its group. */
     void forward(byte[] sections);
 
     /** Calls to these groups are taking long: make sure that they went to the right place. */

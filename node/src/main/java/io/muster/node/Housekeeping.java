@@ -1,0 +1,71 @@
+package io.muster.node;
+
+import io.muster.node.group.Group;
+import io.muster.node.group.Groups;
+import io.muster.node.link.NodeClock;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.LocalNode;
+import io.muster.placement.ReplicaReport;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The node, as its housekeeper sees it. */
+record Housekeeping(
+        int id, NodeClock clock, Peers peers, Groups groups, SystemCalls systemCalls, Consumer<ClusterMap> onNewMap)
+        implements LocalNode {
+
+    @Override
+    public long nowMillis() {
+        return clock.now();
+    }
+
+    @Override
+    public void send(int peer, byte[] message) {
+        peers.begin(peer, Lane.CONTROL, Topic.HOUSEKEEPING).blob(message);
+    }
+
+    @Override
+    public long lastHeardMillis(int peer) {
+        return peers.lastHeard(peer);
+    }
+
+    @Override
+    public List<ReplicaReport> replicas() {
+        return groups.reports();
+    }
+
+    @Override
+    public void call(
+            String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result) {
+        systemCalls.call(type, name, method, arguments, logged, result);
+    }
+
+    @Override
+    public void moveTo(int group, long planVersion, List<Integer> voters) {
+        withGroup(group, found -> found.moveTo(planVersion, voters));
+    }
+
+    @Override
+    public void handOver(int group, int node) {
+        withGroup(group, found -> found.handOver(node));
+    }
+
+    @Override
+    public void split(int group, int slot) {
+        withGroup(group, found -> found.split(slot));
+    }
+
+    @Override
+    public void useMap(ClusterMap newer) {
+        onNewMap.accept(newer);
+    }
+
+    private void withGroup(int group, Consumer<Group> action) {
+        Group found = groups.find(group);
+        if (found != null) {
+            action.accept(found);
+        }
+    }
+}

@@ -1,0 +1,18 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/** A run of {@link Envelopes} of one kind for one group, as it goes from a relay to a primary. Its bytes must not change. */
+public record CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+    public static CallSection read(ByteReader in) {
+        int group = in.natural();
+        Envelopes.Kind kind = Envelopes.Kind.read(in);
+        int length = in.count();
+        return new CallSection(group, kind, in.array(), in.skip(length), length);
+    }
+
+    public void write(ByteWriter out) {
+        out.varint(group).varint(kind.code()).varint(length).raw(bytes, offset, length);
+    }
+}
