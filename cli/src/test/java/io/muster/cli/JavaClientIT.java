@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.client.Barrier;
+import io.muster.client.ChainBrokenException;
 import io.muster.client.Counter;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Latch;
@@ -15,12 +16,14 @@ import io.muster.client.SharedMap.Merge;
 import io.muster.client.SharedQueue;
 import io.muster.client.SharedSemaphore;
 import io.muster.client.SharedValue;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,7 +95,7 @@ class JavaClientIT {
                                     source.toString(),
                                     cluster.node(0).address())
                             .lines())
-                    .containsExactly("0 0 [1, 2, 3]", "NO_ANSWER", "0", "false", "5", "5");
+                    .containsExactly("0 0 [1, 2, 3]", "NO_ANSWER", "0", "false", "5", "5", "[4, 5]");
         }
     }
 
@@ -200,6 +204,88 @@ class JavaClientIT {
                 assertRefused(() -> ada.step("claim").counter("steps").addAndGet(2), Status.CONFLICT);
             }
         }
+    }
+
+    @Test
+    void s1_aChainBreaksAtTheSameCallInEveryRun() {
+        for (int run = 0; run < 2; run++) {
+            try (Muster bob = cluster.client().clientName("bob").connect()) {
+                assertThatThrownBy(() -> bob.withWaitLimit(BRIEFLY).chain(next -> {
+                            next.counter("links").incrementAndGetAsync();
+                            next.queue("late").takeAsync();
+                            return next.counter("links").addAndGetAsync(100);
+                        }))
+                        .isInstanceOfSatisfying(
+                                ChainBrokenException.class,
+                                broken -> assertThat(broken)
+                                        .returns(1, ChainBrokenException::callsDone)
+                                        .returns(Status.WAIT_LIMIT, ChainBrokenException::status));
+                assertThat(bob.queue("late").put("job")).isEqualTo(1);
+                assertThat(bob.counter("links").incrementAndGet()).isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
+    void o2_theLongestChainAndTheLargestGetThrough() {
+        long[] vector = new SplittableRandom(2).longs(2 << 20).toArray();
+        try (Muster cyd = cluster.client().clientName("cyd").connect()) {
+            List<Long> counts = cyd.chain(next -> {
+                var adds = Stream.generate(next.counter("longest")::getAndIncrementAsync)
+                        .limit(Limits.MAX_CHAIN_CALLS)
+                        .toList();
+                return adds.getLast()
+                        .thenApply(
+                                _ -> adds.stream().map(CompletableFuture::join).toList());
+            });
+            assertThat(counts)
+                    .isEqualTo(
+                            LongStream.range(0, Limits.MAX_CHAIN_CALLS).boxed().toList());
+
+            long[] total = cyd.chain(next -> {
+                next.map("largest").mergeAsync("votes", vector);
+                next.map("largest").getLongsAsync("votes");
+                return next.map("largest").getLongsAsync("votes");
+            });
+            assertThat(Arrays.mismatch(total, vector)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void e1_chainsThatWaitWhenTheirNodeDiesGoOnElsewhere() throws IOException {
+        int parties = 20;
+        var home = cluster.node(1);
+        List<Muster> workers = IntStream.range(0, parties)
+                .mapToObj(i -> cluster.client()
+                        .addresses(home.address())
+                        .preferGivenAddresses()
+                        .clientName("worker-" + i)
+                        .connect())
+                .toList();
+        List<CompletableFuture<Object>> totals = new ArrayList<>();
+        try (Muster driver = cluster.client().connect()) {
+            for (Muster worker : workers) {
+                if (totals.size() == parties - 1) {
+                    while (!driver.barrier("merged", parties)
+                            .status()
+                            .get("waiting")
+                            .equals(parties - 1L)) {
+                        Thread.onSpinWait();
+                    }
+                    home.kill();
+                }
+                totals.add(worker.chainAsync(next -> {
+                    next.map("sums").mergeAsync("root", 1);
+                    next.barrier("merged", parties).awaitAsync();
+                    return next.map("sums").getAsync("root");
+                }));
+            }
+            assertThat(totals).map(CompletableFuture::join).containsOnly((long) parties);
+        } finally {
+            workers.forEach(Muster::close);
+        }
+        cluster.start(home.index());
+        cluster.awaitHealthy();
     }
 
     @Test

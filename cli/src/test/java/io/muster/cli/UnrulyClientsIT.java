@@ -15,6 +15,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.net.Socket;
@@ -23,7 +24,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -144,6 +147,94 @@ class UnrulyClientsIT {
                 }
             });
         }
+    }
+
+    @Test
+    void aChainThatIsBadlyCutOrTooLongIsRefusedBeforeAnyOfItRuns() throws IOException {
+        Socket socket = greeted();
+        byte[] add = link("cut", 1, "counter", "unchained", "add", 1);
+        for (byte[] end : List.of(new byte[] {1}, new byte[] {2, 0, 0, 0, 0}, new byte[] {-1, -1, -1, -1})) {
+            sendChain(socket, List.of(add, end));
+            assertThat(readStatus(socket)).isEqualTo(Status.MALFORMED);
+        }
+        sendChain(socket, List.of());
+        assertThat(readStatus(socket)).isEqualTo(Status.MALFORMED);
+        sendChain(socket, Collections.nCopies(Limits.MAX_CHAIN_CALLS + 1, add));
+        assertThat(readStatus(socket)).isEqualTo(Status.TOO_LARGE);
+
+        assertThat(bystander.counter("unchained").get()).isZero();
+    }
+
+    @Test
+    void aChainStopsAtACallThatMakesNoSenseOrIsNotAllowed() throws IOException {
+        Socket socket = greeted();
+        byte[] first = link("stops", 1, "counter", "stopped", "add", 1);
+        byte[] last = link("stops", 3, "counter", "stopped", "add", 10);
+        Map<Status, byte[]> obstacles = Map.of(
+                Status.MALFORMED,
+                new byte[] {1, 0, 0, 0, 3},
+                Status.DENIED,
+                link("stops", 2, "$cluster", "any", "anything"));
+        for (var obstacle : obstacles.entrySet()) {
+            sendChain(socket, List.of(first, obstacle.getValue(), last));
+            assertThat(List.of(readStatus(socket), readStatus(socket))).containsExactly(Status.OK, obstacle.getKey());
+        }
+
+        assertThat(bystander.counter("stopped").get()).isEqualTo(1);
+    }
+
+    @Test
+    void aSlowReaderOfAChainsLargeResultsHoldsItUpAndLosesNothing() throws Exception {
+        int reads = 100;
+        byte[] value = new byte[1 << 20];
+        new Random(2).nextBytes(value);
+        bystander.value("model").set(value);
+        List<byte[]> links = new ArrayList<>();
+        for (int i = 0; i < reads; i++) {
+            links.add(link("slow", 2 * i + 1, "counter", "fetched", "add", 1));
+            links.add(link("slow", 2 * i + 2, "value", "model", "get"));
+        }
+        Socket socket = greeted();
+        sendChain(socket, links);
+        Thread.sleep(1000);
+        assertThat(bystander.counter("fetched").get()).isLessThan(reads / 2);
+
+        for (long i = 1; i <= reads; i++) {
+            assertThat(readResult(socket)).isEqualTo(Values.result(i));
+            assertThat(Arrays.mismatch(readResult(socket), Values.result(value)))
+                    .isEqualTo(-1);
+        }
+    }
+
+    private static byte[] link(String client, long number, String type, String name, String method, Object... values) {
+        ByteWriter out = new ByteWriter();
+        int begun = out.beginSection();
+        CallHeader.named(
+                out, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, client.getBytes(UTF_8), number, 0);
+        Operation.begin(out, type, name, method);
+        Arrays.stream(values).forEach(value -> Values.write(out, value));
+        out.endSection(begun);
+        return out.toArray();
+    }
+
+    private static void sendChain(Socket socket, List<byte[]> links) throws IOException {
+        ByteWriter out = new ByteWriter();
+        int begun = Frames.begin(out, Frames.CHAIN);
+        links.forEach(out.varint(1)::raw);
+        out.endSection(begun);
+        socket.getOutputStream().write(out.toArray());
+    }
+
+    private static Status readStatus(Socket socket) throws IOException {
+        return Status.of(readResult(socket)[0]);
+    }
+
+    private static byte[] readResult(Socket socket) throws IOException {
+        ByteReader reply = new ByteReader(readFrame(socket));
+        assertThat(reply.u8()).isEqualTo(Frames.REPLY);
+        reply.varint(); // The request id.
+        reply.varint(); // The cluster time.
+        return reply.raw(reply.remaining());
     }
 
     private Socket connect() throws IOException {

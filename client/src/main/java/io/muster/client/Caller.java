@@ -50,11 +50,14 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain) 
     }
 
     <T> CompletableFuture<T> submitChain(Function<Caller, CompletableFuture<T>> calls) {
+        if (chain != null) {
+            throw new IllegalStateException("a chain cannot be inside another");
+        }
         ChainBuilder builder = new ChainBuilder(engine, options);
         Request<T> request;
         try {
             request = builder.build(calls.apply(new Caller(engine, options, builder)));
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
             builder.abandon(e);
             throw e;
         }

@@ -128,7 +128,8 @@ public final class Muster implements AutoCloseable {
      * });
      * }</pre>
      *
-     * <p>After an {@link OutcomeUnknownException}, repeat the whole chain: no call of it runs twice.
+     * <p>After an {@link OutcomeUnknownException}, repeat the whole chain: no call of it runs twice. The calls' own
+     * futures complete when the chain ends, and only the chain's future can be cancelled.
      *
      * @param calls makes the calls with the {@code Async} methods of the view that it is given, and returns the future
      *     whose value the chain should have

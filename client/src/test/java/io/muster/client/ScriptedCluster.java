@@ -33,6 +33,7 @@ final class ScriptedCluster implements Environment {
     final Map<String, byte[]> greetings = new HashMap<>();
     List<String> listed = List.of();
     long answerDelayMillis;
+    boolean mayBlock;
 
     private final Queue<Received> received = new ArrayDeque<>();
     private final Queue<Event> events =
@@ -78,6 +79,7 @@ final class ScriptedCluster implements Environment {
                     pings++;
                     answerLater(NodeFrames.pong(clusterTime()));
                 }
+                case Frames.CHAIN -> SeenCall.readChain(in).forEach(call -> received.add(new Received(this, call)));
                 default -> received.add(new Received(this, SeenCall.read(in)));
             }
             return !congested;
@@ -187,6 +189,11 @@ final class ScriptedCluster implements Environment {
     @Override
     public void wakeAt(long nanos, Runnable tick) {
         events.add(new Event(nanos, order++, tick));
+    }
+
+    @Override
+    public boolean mayBlock() {
+        return mayBlock;
     }
 
     @Override

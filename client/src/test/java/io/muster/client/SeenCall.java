@@ -8,11 +8,22 @@ import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A CALL frame, as a node reads it. */
+/** A CALL frame, or one call of a CHAIN frame, as a node reads it. */
 record SeenCall(long requestId, CallView view, List<Object> arguments) {
     static SeenCall read(ByteReader body) {
+        return of(body.varint(), body.raw(body.remaining()));
+    }
+
+    static List<SeenCall> readChain(ByteReader body) {
         long requestId = body.varint();
-        byte[] bytes = body.raw(body.remaining());
+        List<SeenCall> calls = new ArrayList<>();
+        while (body.hasMore()) {
+            calls.add(of(requestId, body.raw(body.i32())));
+        }
+        return calls;
+    }
+
+    private static SeenCall of(long requestId, byte[] bytes) {
         CallView view = new CallView().wrap(bytes, 0, bytes.length);
         List<Object> arguments = new ArrayList<>();
         ByteReader in = new ByteReader(bytes, view.argumentsOffset(), view.argumentsLength());

@@ -6,6 +6,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,18 +28,17 @@ public final class ChainBuilder {
 
     public void add(Request<?> link) {
         require(!ended, "the chain has been sent: its view of the client is of no further use");
-        require(
-                !link.system && link.chain == null && link.kind.canBeChained(),
-                "only calls to objects can be in a chain");
+        require(!link.system && link.kind.canBeChained(), "only recorded calls to objects can be in a chain");
         require(
                 link.options.equals(options),
-                "a chain's calls share its deadline and wait limit: set them on the chain");
+                "a chain's calls take no step keys, and share the deadline and wait limit that are set on the chain");
         link.collected = true;
         links.add(link);
     }
 
-    /** The request succeeds, once all the calls have, with what {@code result} then holds. */
+    /** Once all the calls have succeeded, the request ends as {@code result} does. */
     public <T> Request<T> build(CompletableFuture<T> result) {
+        Objects.requireNonNull(result, "a chain must return a future, such as that of its last call");
         require(!links.isEmpty(), "a chain needs at least one call");
         ended = true;
         Kind kind = Kind.CHANGE;
@@ -53,10 +53,7 @@ public final class ChainBuilder {
             kind = link.kind == Kind.WAIT ? Kind.WAIT : kind;
             refusal = refusal == null ? link.failure : refusal;
         }
-        Request<T> request = Request.chain(engine, options, kind, links, new Chain(operations), ignored -> {
-            require(result.isDone(), "a chain must return the future of one of its calls, or one derived from them");
-            return result.join();
-        });
+        Request<T> request = Request.chain(engine, options, kind, links, new Chain(operations), result);
         request.failure = refusal == null ? sizeRefusal(bytes) : refusal;
         return request;
     }

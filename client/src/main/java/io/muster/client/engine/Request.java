@@ -50,7 +50,7 @@ public final class Request<T> extends CompletableFuture<T> {
         }
 
         boolean canBeChained() {
-            return this != CHECKPOINT && this != RESUME && this != READY;
+            return this == CHANGE || this == READ || waits();
         }
     }
 
@@ -71,6 +71,9 @@ public final class Request<T> extends CompletableFuture<T> {
 
     /** A chain's own requests, which the engine never sees. */
     private List<Request<?>> links = List.of();
+
+    /** What a chain's caller makes of its calls' results. */
+    private @Nullable CompletableFuture<T> chainResult;
 
     /** The results that a chain had when it ended. */
     List<@Nullable Object> linkResults = List.of();
@@ -146,9 +149,10 @@ public final class Request<T> extends CompletableFuture<T> {
             Kind kind,
             List<Request<?>> links,
             Chain chain,
-            Function<Object, T> convert) {
-        Request<T> request = new Request<>(engine, options, kind, convert);
+            CompletableFuture<T> result) {
+        Request<T> request = new Request<>(engine, options, kind, ignored -> result.join());
         request.links = links;
+        request.chainResult = result;
         request.chain = chain;
         return request;
     }
@@ -207,9 +211,18 @@ public final class Request<T> extends CompletableFuture<T> {
     }
 
     /** Runs the caller's callbacks, so the engine's lock must not be held. */
-    @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
     void deliver() {
         deliverLinks(failure);
+        if (failure == null && chainResult != null && !chainResult.isDone()) {
+            // Even a plain thenApply can be under way on another thread: one that was waiting for that link.
+            chainResult.whenComplete((result, thrown) -> deliverOwn());
+        } else {
+            deliverOwn();
+        }
+    }
+
+    @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
+    private void deliverOwn() {
         if (failure == null) {
             try {
                 complete(convert.apply(value));

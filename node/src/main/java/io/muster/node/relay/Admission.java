@@ -1,9 +1,11 @@
 package io.muster.node.relay;
 
 import io.muster.placement.SystemTypes;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +35,21 @@ final class Admission {
 
     static boolean isForNode(CallView call) {
         return call.isSystem() && call.type().is(NODE_TYPE);
+    }
+
+    /** Turns back a chain that is too long or badly cut, before any of its calls has run. */
+    static byte @Nullable [] chainRefusal(ByteReader calls) {
+        try {
+            for (int count = 1; count <= Limits.MAX_CHAIN_CALLS; count++) {
+                calls.skip(calls.i32());
+                if (!calls.hasMore()) {
+                    return null;
+                }
+            }
+            return Status.TOO_LARGE.result("a chain has at most " + Limits.MAX_CHAIN_CALLS + " calls");
+        } catch (MalformedException e) {
+            return Status.MALFORMED.result("a chain's lengths do not fit its frame: " + e.getMessage());
+        }
     }
 
     /** The result that turns the call back, or null if it may go on. */

@@ -203,7 +203,10 @@ public final class Relay {
 
     void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length) {
         callsThisTurn++;
-        if (hasRoomFor(session, length)) {
+        byte[] refusal = chained ? Admission.chainRefusal(reader.wrap(bytes, offset, length)) : null;
+        if (refusal != null) {
+            session.turnBack(requestId, refusal);
+        } else if (hasRoomFor(session, length)) {
             PendingCall call = pending.add(session, bytes, offset, length);
             call.requestId = requestId;
             call.chained = chained;
