@@ -7,6 +7,8 @@ import io.muster.node.Lane;
 import io.muster.node.relay.Home;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.Address;
@@ -35,6 +37,7 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
     private final String clusterId;
     private final int id;
     private final PeerNetwork network;
+    private final Relay relay;
     private final EventThread relayThread;
     private final Listener listener;
 
@@ -50,7 +53,7 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
         network = new PeerNetwork(
                 new PeerNetwork.Identity(clusterId, id, address, security), bounds, nodeThread, transport);
         network.deliverTo(this);
-        Relay relay = new Relay(this, 0, new int[] {0}, 1 << 20, 1000, new SplittableRandom(1));
+        relay = new Relay(this, 0, new int[] {0}, 1 << 20, 1000, new SplittableRandom(1));
         RelayHost host = new RelayHost(relay, relayThread, new ClientMemory(0), security::roleOf);
         relayThread.afterEachBatch(host::turn);
         nodeThread.start();
@@ -144,6 +147,10 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
     @Override
     public void checkRoutes(int[] slowGroups) {}
 
+    /** The result is the call itself. */
     @Override
-    public void callNode(byte[] call, Role role, int origin, long tag) {}
+    public void callNode(byte[] call, Role role, int origin, long tag) {
+        byte[] batch = new ByteWriter().i64(tag).blob(Values.result(call)).toArray();
+        relay.onReplies(batch, 0, batch.length, () -> {});
+    }
 }
