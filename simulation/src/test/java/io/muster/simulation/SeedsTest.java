@@ -30,6 +30,9 @@ class SeedsTest {
                         "answer SUPERSEDED (unknown)",
                         "worker run twice at once",
                         "worker thawed after its namespace had gone",
+                        "chain broken",
+                        "chain given up half-way",
+                        "chains run again",
                         "type deployed",
                         "backup's image opened",
                         "training run completed");

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What clients sent and got back, in the order it happened, and the check of that against the promises. Each object
  * must be linearizable (P1, P2, P4, P5), which makes them so together. Attempts that share an identity count as one
- * call and must agree (P3). A namespace must end at one instant for all its objects.
+ * call and must agree (P3). A namespace must end at one instant for all its objects, and a chain's calls must take
+ * effect in order.
  */
 public final class History {
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
@@ -26,6 +27,8 @@ public final class History {
     private static final class Namespace {
         /** By identity. */
         final Map<Object, List<Attempt>> calls = new LinkedHashMap<>();
+
+        final Chains chains = new Chains();
 
         long dropAsked = Call.NEVER;
         long dropConfirmed = Call.NEVER;
@@ -48,6 +51,16 @@ public final class History {
         }
         attempt.result = result;
         attempt.answered = ++clock;
+    }
+
+    /** The calls with these identities are a chain, whose order is checked if their beginnings are reported. */
+    public void chained(long namespace, List<String> identities) {
+        namespace(namespace).chains.add(identities);
+    }
+
+    /** A replica is about to apply the call, which it or another may have done before. */
+    public void began(long namespace, String identity) {
+        namespace(namespace).chains.began(identity, ++clock);
     }
 
     /** From now on the namespace may end: somebody asked for that, or gave it a time to live. */
@@ -73,8 +86,8 @@ public final class History {
     private static void check(Namespace namespace) {
         long end = latestEnd(namespace);
         Map<String, List<Call>> byObject = new TreeMap<>();
-        for (List<Attempt> attempts : namespace.calls.values()) {
-            Call call = asOneCall(attempts);
+        for (var attempts : namespace.calls.entrySet()) {
+            Call call = namespace.chains.narrow(attempts.getKey(), asOneCall(attempts.getValue()));
             if (call != null && call.sent() < end) {
                 byObject.computeIfAbsent(call.request().name(), _ -> new ArrayList<>())
                         .add(call.endingBy(end));

@@ -55,7 +55,7 @@ public final class RunningNode {
         this.process = process;
         this.store = store;
         this.thread = new SimulatedThread(world, process, this::wakeDelay, this::turn);
-        WatchedStates states = new WatchedStates(cluster.setup().states(), machine);
+        WatchedStates states = new WatchedStates(cluster.setup().states(), machine, cluster.history());
         Surroundings surroundings = new Surroundings(
                 cluster.setup().member(machine.id(), machine.index()),
                 store,

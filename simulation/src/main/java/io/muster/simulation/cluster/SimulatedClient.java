@@ -1,6 +1,6 @@
 package io.muster.simulation.cluster;
 
-import io.muster.client.DidNotHappenException;
+import io.muster.client.ChainBrokenException;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
@@ -10,6 +10,7 @@ import io.muster.client.engine.Link;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.simulation.check.Attempt;
+import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.Violation;
@@ -17,9 +18,13 @@ import io.muster.simulation.kernel.World;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A process that uses the real client library. What it sends and gets back goes into the cluster's history. */
@@ -92,6 +97,64 @@ public final class SimulatedClient {
         return answer;
     }
 
+    /** The identity under which the history hears that a named client's call has reached a replica. */
+    public static String identity(String name, long sequence) {
+        return name + "#" + sequence;
+    }
+
+    /** Makes a named client's calls as a chain, whose value is the list of theirs. Its waits must share one limit. */
+    public Answer chain(List<Request> requests, Muster view, List<String> identities) {
+        world.count(process, "chain sent");
+        world.note(process, requests);
+        History history = cluster.history();
+        List<Attempt> attempts = IntStream.range(0, requests.size())
+                .mapToObj(i -> history.sent(process.toString(), namespace, identities.get(i), requests.get(i)))
+                .toList();
+        Muster limited = requests.stream()
+                .filter(Request::isWait)
+                .findFirst()
+                .map(wait -> limit(view, wait))
+                .orElse(view);
+        List<CompletableFuture<@Nullable Object>> links = new ArrayList<>();
+        CompletableFuture<?> chain = limited.chainAsync(next -> {
+            requests.forEach(request -> links.add(submit(request, next, true)));
+            return links.getLast()
+                    .thenApply(_ -> links.stream().map(CompletableFuture::join).toList());
+        });
+        Answer answer = new Answer(requests);
+        follow(chain).then(result -> {
+            int done = (int) links.stream()
+                    .takeWhile(link -> link.state() == Future.State.SUCCESS)
+                    .count();
+            for (int i = 0; i < links.size(); i++) {
+                history.answered(
+                        attempts.get(i),
+                        i < done ? Result.ok(links.get(i).resultNow()) : i == done ? result : afterFailure(result));
+            }
+            if (done > 0 && !result.isOk()) {
+                world.count(
+                        process,
+                        chain.exceptionNow() instanceof ChainBrokenException
+                                ? "chain broken"
+                                : "chain given up half-way");
+            }
+            answer.give(result);
+        });
+        return answer;
+    }
+
+    /** What is known of a chain's calls after the one that failed. A dropped namespace hides how far it had got. */
+    private static Result afterFailure(Result failure) {
+        Status status = failure.status();
+        return status.outcome() == Status.Outcome.UNKNOWN || status == Status.NO_NAMESPACE
+                ? failure
+                : Result.error(Status.NOT_SENT);
+    }
+
+    private static Muster limit(Muster view, Request wait) {
+        return wait.hasWaitLimit() ? view.withWaitLimit(Duration.ofMillis(wait.waitLimitMillis())) : view;
+    }
+
     private CompletableFuture<@Nullable Object> submit(Request request, Muster view, boolean named) {
         Object[] arguments = request.arguments().stream().map(Result::encodable).toArray();
         if (!request.isWait()) {
@@ -99,9 +162,8 @@ public final class SimulatedClient {
                     ? view.readAsync(request.type(), request.name(), request.method(), arguments)
                     : view.callAsync(request.type(), request.name(), request.method(), arguments);
         }
-        Muster limited =
-                request.hasWaitLimit() ? view.withWaitLimit(Duration.ofMillis(request.waitLimitMillis())) : view;
-        return limited.awaitAsync(request.type(), request.name(), request.method(), arguments)
+        return limit(view, request)
+                .awaitAsync(request.type(), request.name(), request.method(), arguments)
                 .exceptionallyCompose(failure -> {
                     if (named || !missedDeadline(failure)) {
                         return CompletableFuture.failedFuture(failure);
@@ -133,9 +195,10 @@ public final class SimulatedClient {
             throw new Violation(process + " got an exception that the client does not document", failure);
         }
         world.note(process, error);
-        world.tally().count("answer " + error.status() + (error instanceof DidNotHappenException ? "" : " (unknown)"));
+        boolean unknown = error instanceof OutcomeUnknownException;
+        world.tally().count("answer " + error.status() + (unknown ? " (unknown)" : ""));
         boolean statusSaysUnknown = error.status().outcome() == Status.Outcome.UNKNOWN;
-        if (error instanceof DidNotHappenException) {
+        if (!unknown) {
             return Result.error(statusSaysUnknown ? Status.NOT_SENT : error.status());
         }
         return statusSaysUnknown ? Result.error(error.status()) : Result.NO_ANSWER;

@@ -1,6 +1,9 @@
 package io.muster.simulation.cluster;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.Envelope;
 import io.muster.state.GroupState;
@@ -16,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class WatchedStates implements GroupState.Factory {
     private final GroupState.Factory states;
     private final Machine machine;
+    private final History history;
 
-    WatchedStates(GroupState.Factory states, Machine machine) {
+    WatchedStates(GroupState.Factory states, Machine machine, History history) {
+        this.history = history;
         this.states = states;
         this.machine = machine;
     }
@@ -77,11 +82,16 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void apply(Envelope envelope, boolean full, Replies replies) {
+            CallView call = envelope.call();
+            if (call.kind() == CallHeader.NAMED) {
+                history.began(
+                        call.namespace(), SimulatedClient.identity(call.client().toString(), call.sequence()));
+            }
             long waiters = state.waiterCount();
             state.apply(envelope, full, replies);
             if (state.waiterCount() < waiters) {
                 machine.reached(Moment.RELEASE);
-            } else if (envelope.call().isSystem() && start() != Slots.DIRECTORY) {
+            } else if (call.isSystem() && start() != Slots.DIRECTORY) {
                 machine.reached(Moment.RANGE_CALL);
             }
         }

@@ -16,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Clients with generated ids that make random calls to a few shared objects. The history does all the checking. */
+/** Clients that make random calls to a few shared objects, some in chains. The history does all the checking. */
 public final class RandomCalls implements Workload {
     /** Each change of unknown outcome can double the checker's work, so after this many nobody gives up or dies. */
     private static final int MOST_ABANDONED = 10;
@@ -31,6 +31,7 @@ public final class RandomCalls implements Workload {
     private final double impatience;
     private final double mortality;
     private final List<SimulatedClient> callers = new ArrayList<>();
+    private final List<RandomChains> chainers = new ArrayList<>();
     private int mayAbandon = MOST_ABANDONED;
     private int endlessWaits;
     private boolean finishing;
@@ -46,6 +47,9 @@ public final class RandomCalls implements Workload {
         this.mortality = dice.chance(0.5) ? 0 : 0.005;
         for (int i = dice.between(2, 5); i > 0; i--) {
             addCaller();
+        }
+        for (int i = dice.oneOf(0, 1, 2); i > 0; i--) {
+            chainers.add(new RandomChains(cluster, namespace, "chainer-" + i, requests, 2 * meanPause));
         }
     }
 
@@ -101,6 +105,7 @@ public final class RandomCalls implements Workload {
     @Override
     public void finish() {
         finishing = true;
+        chainers.forEach(RandomChains::finish);
         sweep(cluster.connect("sweeper", namespace), 0);
     }
 
@@ -110,7 +115,8 @@ public final class RandomCalls implements Workload {
             RandomRequests.Target target = requests.targets().get(next);
             sweeper.call(target.look())
                     .then(_ -> sweeper.call(target.call("delete")).then(_ -> sweep(sweeper, next + 1)));
-        } else if (callers.stream().anyMatch(SimulatedClient::awaitsAnswers)) {
+        } else if (callers.stream().anyMatch(SimulatedClient::awaitsAnswers)
+                || !chainers.stream().allMatch(RandomChains::isFinished)) {
             sweeper.process().after(SECOND, () -> sweep(sweeper, 0));
         } else {
             finished = true;

@@ -45,7 +45,8 @@ public final class TrainingRun implements Workload {
             boolean namedParties,
             boolean stepKeys,
             long thinkingTime,
-            boolean abreast) {
+            boolean abreast,
+            double chainedShare) {
         Vector histogram(long tree) {
             return Vector.of(Arrays.copyOf(new long[] {1, tree, tree * tree}, abreast ? Stampedes.LENGTH : 3));
         }
@@ -75,7 +76,8 @@ public final class TrainingRun implements Workload {
                 dice.chance(0.5),
                 stepKeys,
                 duration / rounds,
-                dice.chance(0.3));
+                dice.chance(0.3),
+                stepKeys ? 0 : dice.oneOf(0, 1, 2) / 2.0);
         this.mishapChance = dice.oneOf(0, 2, 6) / 100.0;
         for (int worker = 0; worker < plan.workers; worker++) {
             launch(worker);

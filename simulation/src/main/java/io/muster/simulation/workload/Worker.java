@@ -1,6 +1,7 @@
 package io.muster.simulation.workload;
 
 import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
@@ -11,6 +12,7 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -56,33 +58,45 @@ final class Worker {
         }
         call(
                 Request.of("counter", "trees", "get-and-add", 1),
-                tree -> client.process().after(job.thinkingTime(dice), () -> merge(tree.number())));
+                tree -> client.process().after(job.thinkingTime(dice), () -> report(tree.number())));
     }
 
-    private void merge(long tree) {
-        call(Request.of("map", "stats", "merge", "round-" + round, plan.histogram(tree)), _ -> await());
-    }
-
-    private void await() {
+    /** A chain has the numbers that its calls would have alone, so each run of a worker may choose for itself. */
+    private void report(long tree) {
+        Request merge = Request.of("map", "stats", "merge", "round-" + round, plan.histogram(tree));
         Request arrival = plan.namedParties()
                 ? Request.of("barrier", "step", "await", plan.workers(), number, round)
                 : Request.of("barrier", "step", "await", plan.workers());
-        call(arrival, released -> {
-            expect("round", released, Result.ok(round));
-            read();
+        Request read = Request.of("map", "stats", "get", "round-" + round);
+        if (dice.chance(plan.chainedShare())) {
+            chain(List.of(merge, arrival, read));
+        } else {
+            call(
+                    merge,
+                    _ -> call(arrival, released -> {
+                        expect("round", released, Result.ok(round));
+                        call(read, this::endRound);
+                    }));
+        }
+    }
+
+    private void chain(List<Request> requests) {
+        List<String> identities = requests.stream().map(this::identityOf).toList();
+        insist(() -> client.chain(requests, muster, identities), results -> {
+            List<?> values = (List<?>) requireNonNull(results.value());
+            expect("round", Result.ok(values.get(1)), Result.ok(round));
+            endRound(Result.ok(values.get(2)));
         });
     }
 
-    private void read() {
-        call(Request.of("map", "stats", "get", "round-" + round), total -> {
-            expect("total", total, Result.ok(plan.total(round)));
-            round++;
-            if (plan.checkpointEvery() > 0 && round % plan.checkpointEvery() == 0) {
-                insist(() -> client.follow(muster.checkpointAsync(new byte[] {(byte) round})), _ -> claim());
-            } else {
-                claim();
-            }
-        });
+    private void endRound(Result total) {
+        expect("total", total, Result.ok(plan.total(round)));
+        round++;
+        if (plan.checkpointEvery() > 0 && round % plan.checkpointEvery() == 0) {
+            insist(() -> client.follow(muster.checkpointAsync(new byte[] {(byte) round})), _ -> claim());
+        } else {
+            claim();
+        }
     }
 
     private void expect(String what, Result got, Result right) {
@@ -92,9 +106,12 @@ final class Worker {
     }
 
     private void call(Request request, Consumer<Result> next) {
-        String step = round + "/" + request.method();
-        Muster view = plan.stepKeys() ? muster.step(step) : muster;
-        insist(() -> client.call(request, view, number + "/" + step), next);
+        Muster view = plan.stepKeys() ? muster.step(round + "/" + request.method()) : muster;
+        insist(() -> client.call(request, view, identityOf(request)), next);
+    }
+
+    private String identityOf(Request request) {
+        return number + "/" + round + "/" + request.method();
     }
 
     /** Without an outcome a worker either makes the same call again, or exits and is run again. */

@@ -8,6 +8,7 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import io.muster.simulation.model.Vector;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -164,6 +165,35 @@ class HistoryTest {
     @Test
     void aNamespaceDoesNotEndByItself() {
         isBrokenBy(() -> fail(send(GET), Status.NO_NAMESPACE), "nobody had dropped");
+    }
+
+    @Test
+    void aChainsCallMustNotBeginBeforeTheOneBeforeItHasBeenReleased() {
+        history.chained(RUN, List.of("wait", "add"));
+        Attempt wait = history.sent("ada", RUN, "wait", AWAIT);
+        Attempt add = history.sent("ada", RUN, "add", ADD);
+        history.began(RUN, "wait");
+        history.began(RUN, "add");
+        call(AWAIT, 0);
+        answer(add, 1);
+        isBrokenBy(() -> answer(wait, 0), "not linearizable");
+    }
+
+    @Test
+    void aChainsCallsMustBeginInOrder() {
+        history.chained(RUN, List.of("add", "get"));
+        history.sent("ada", RUN, "add", ADD);
+        history.sent("ada", RUN, "get", GET);
+        isBrokenBy(() -> history.began(RUN, "get"), "began before");
+    }
+
+    @Test
+    void aChainMustNotGoOnAfterAFailure() {
+        history.chained(RUN, List.of("wait", "get"));
+        Attempt wait = history.sent("ada", RUN, "wait", AWAIT.withWaitLimit(5));
+        history.began(RUN, "wait");
+        fail(wait, Status.WAIT_LIMIT);
+        isBrokenBy(() -> history.began(RUN, "get"), "went on after");
     }
 
     private void isBrokenBy(Runnable ending, String complaint) {

@@ -82,7 +82,10 @@ class BadBytesTest extends Story {
             for (int i = 0; i < 50; i++) {
                 Session session = relay.open(new Recorder(), _ -> role);
                 receive(session, i == 0 ? damage(HELLO, dice) : HELLO);
-                receive(session, damage(call(dice, dice.nextInt(4), world.now() / MILLISECOND), dice));
+                receive(session, damage(frame(call(dice)), dice));
+                if (i % 5 == 0) {
+                    receive(session, damage(frame(List.of(call(dice), call(dice), call(dice))), dice));
+                }
                 world.after(50 * MILLISECOND, session::closed);
             }
             runRelay(10);
@@ -176,8 +179,20 @@ class BadBytesTest extends Story {
         session.receive(frame, 0, frame.length);
     }
 
-    private static byte[] call(Dice dice, int kind, long stamp) {
-        ByteWriter out = new ByteWriter().u8(Frames.CALL).varint(1);
+    private static byte[] frame(byte[] call) {
+        return new ByteWriter().u8(Frames.CALL).varint(1).raw(call).toArray();
+    }
+
+    private static byte[] frame(List<byte[]> chain) {
+        ByteWriter out = new ByteWriter().u8(Frames.CHAIN).varint(2);
+        chain.forEach(call -> out.i32(call.length).raw(call));
+        return out.toArray();
+    }
+
+    private byte[] call(Dice dice) {
+        ByteWriter out = new ByteWriter();
+        int kind = dice.nextInt(4);
+        long stamp = world.now() / MILLISECOND;
         int flags = dice.oneOf(0, 0, CallHeader.RETRY, CallHeader.LOGGED);
         long limit = dice.oneOf(-1, 0, 20);
         byte[] client = ("w" + dice.nextInt(1000)).getBytes(StandardCharsets.UTF_8);

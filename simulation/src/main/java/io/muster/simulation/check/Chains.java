@@ -1,0 +1,63 @@
+package io.muster.simulation.check;
+
+import io.muster.simulation.kernel.Violation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order within a namespace's chains. To their caller a chain's calls all overlap, so each is narrowed to the time
+ * from when it first reached a replica until the next one did. It must have had its whole effect by then.
+ */
+final class Chains {
+    /** By identity. */
+    private final Map<Object, Link> links = new HashMap<>();
+
+    private static final class Link {
+        long began = Call.NEVER;
+
+        @Nullable
+        Link next;
+    }
+
+    void add(List<String> identities) {
+        Link next = null;
+        for (String identity : identities.reversed()) {
+            Link link = links.computeIfAbsent(identity, _ -> new Link());
+            link.next = next;
+            next = link;
+        }
+    }
+
+    void began(String identity, long instant) {
+        Link link = links.get(identity);
+        if (link != null) {
+            link.began = Math.min(link.began, instant);
+        }
+    }
+
+    /** Null stands for a call that had no effect. One that is in no chain is returned as it is. */
+    @Nullable
+    Call narrow(Object identity, @Nullable Call call) {
+        Link link = links.get(identity);
+        if (link == null) {
+            return call;
+        }
+        long nextBegan = link.next == null ? Call.NEVER : link.next.began;
+        if (nextBegan < link.began) {
+            throw new Violation("the next call of its chain began before " + identity + ": " + call);
+        }
+        if (nextBegan != Call.NEVER
+                && (call == null || (call.result() != null && !call.result().isOk()))) {
+            throw new Violation("a chain went on after " + identity + " had failed: " + call);
+        }
+        if (call == null || (link.began == Call.NEVER && call.result() == null)) {
+            return null;
+        }
+        if (link.began > call.answered()) {
+            throw new Violation(identity + " was answered before a call with that number began: " + call);
+        }
+        return new Call(call.caller(), call.request(), link.began, call.answered(), call.result()).endingBy(nextBegan);
+    }
+}

@@ -1,0 +1,115 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A named client whose program is chains of random calls, many of which break. It is run again from the start, now and
+ * then beside the run before. The history does all the checking.
+ */
+final class RandomChains implements Workload {
+    private static final int MOST_RUNS = 4;
+
+    private final Cluster cluster;
+    private final @Nullable Namespace namespace;
+    private final String name;
+    private final RandomRequests requests;
+    private final long meanPause;
+    private final Dice dice;
+    private final double impatience;
+    private final List<Chain> program = new ArrayList<>();
+    private final List<SimulatedClient> runs = new ArrayList<>();
+    private long nextNumber = 1;
+    private boolean finishing;
+
+    private record Chain(List<Request> requests, List<String> identities) {}
+
+    RandomChains(Cluster cluster, @Nullable Namespace namespace, String name, RandomRequests requests, long meanPause) {
+        this.cluster = cluster;
+        this.namespace = namespace;
+        this.name = name;
+        this.requests = requests;
+        this.meanPause = meanPause;
+        dice = cluster.world().newDice();
+        impatience = dice.chance(0.5) ? 0 : 0.3;
+        launch();
+    }
+
+    private void launch() {
+        SimulatedClient run = cluster.connectAs(name, namespace);
+        runs.add(run);
+        play(run, 0);
+    }
+
+    private void play(SimulatedClient run, int place) {
+        if (place == program.size()) {
+            if (finishing) {
+                run.kill();
+                return;
+            }
+            program.add(draw());
+        }
+        Chain chain = program.get(place);
+        Muster view = !finishing && dice.chance(impatience)
+                ? run.muster().withDeadline(Duration.ofMillis(dice.spread(2, 500)))
+                : run.muster();
+        run.chain(chain.requests, view, chain.identities).then(result -> {
+            int next = result.status().outcome() == Status.Outcome.UNKNOWN ? place : place + 1;
+            boolean catchingUp = next > place && next < program.size();
+            run.process().after(catchingUp ? 0 : dice.nextLong(2 * meanPause), () -> play(run, next));
+        });
+        if (runs.size() < MOST_RUNS && dice.chance(0.03)) {
+            run.process().after(dice.spread(1, 50 * MILLISECOND), () -> runAgain(run));
+        }
+    }
+
+    private void runAgain(SimulatedClient earlier) {
+        if (!finishing) {
+            cluster.world().count(earlier, "chains run again");
+            if (dice.chance(0.6)) {
+                earlier.kill();
+            }
+            launch();
+        }
+    }
+
+    /** It takes all its numbers, even if it breaks. */
+    private Chain draw() {
+        long limit = dice.chance(0.02) ? CallHeader.NO_WAIT_LIMIT : dice.spread(1, 500) - 1;
+        List<Request> calls = Stream.generate(requests::next)
+                .limit(dice.between(1, 5))
+                .map(request -> request.isWait() ? request.withWaitLimit(limit) : request)
+                .toList();
+        List<String> identities = LongStream.range(nextNumber, nextNumber + calls.size())
+                .mapToObj(number -> SimulatedClient.identity(name, number))
+                .toList();
+        nextNumber += calls.size();
+        cluster.history()
+                .chained(namespace == null ? CallHeader.DEFAULT_NAMESPACE : namespace.generation(), identities);
+        return new Chain(calls, identities);
+    }
+
+    @Override
+    public void finish() {
+        finishing = true;
+    }
+
+    @Override
+    public boolean isFinished() {
+        return runs.stream().noneMatch(run -> run.process().isAlive());
+    }
+}
