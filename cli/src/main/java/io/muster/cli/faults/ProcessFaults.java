@@ -100,16 +100,20 @@ final class ProcessFaults {
     /** Runs are killed at any point, frozen while a second run overtakes them, or simply run twice. */
     static void workers(Trial trial) throws IOException, InterruptedException {
         Training training = trial.under(new Training(trial.recorder, 40));
+        Training chained = trial.under(Training.chained(trial.recorder, 20));
         for (int i = 0; i < trial.size.repeats(); i++) {
             Machine victim = trial.dice.pick(trial.rig.machines());
-            mistreatWorkers(trial, training);
+            mistreatWorkers(trial, training, chained);
             victim.kill();
-            mistreatWorkers(trial, training);
+            mistreatWorkers(trial, training, chained);
             victim.start();
             int reached = training.rounds();
+            int chainsReached = chained.rounds();
             trial.await(PROGRESS, "the run goes on", () -> training.rounds() > reached + 10);
+            trial.await(PROGRESS, "the chained run goes on", () -> chained.rounds() > chainsReached + 10);
         }
         trial.figure("rounds", training.rounds());
+        trial.figure("chained_rounds", chained.rounds());
     }
 
     /** Any mix of faults on one or two of five nodes at a time. */
@@ -151,14 +155,21 @@ final class ProcessFaults {
         trial.rig.start(victims);
     }
 
-    private static void mistreatWorkers(Trial trial, Training training) throws InterruptedException {
+    /** What befalls a worker also befalls the one with its number in the smaller, chained run. */
+    private static void mistreatWorkers(Trial trial, Training training, Training chained) throws InterruptedException {
         for (int i = 0; i < 60; i++) {
             trial.linger(30);
-            WorkerRun earlier = training.runAgain(trial.dice.nextInt(training.workers()));
+            int worker = trial.dice.nextInt(training.workers());
+            List<WorkerRun> earlier = worker < chained.workers()
+                    ? List.of(training.runAgain(worker), chained.runAgain(worker))
+                    : List.of(training.runAgain(worker));
             switch (trial.dice.nextInt(4)) {
-                case 0 -> earlier.freezeUntil(after(trial.dice.spread(10, 5000)));
-                case 1 -> after(trial.dice.spread(10, 2000)).thenRun(earlier::kill);
-                default -> earlier.kill();
+                case 0 -> {
+                    CompletableFuture<?> thaw = after(trial.dice.spread(10, 5000));
+                    earlier.forEach(run -> run.freezeUntil(thaw));
+                }
+                case 1 -> after(trial.dice.spread(10, 2000)).thenRun(() -> earlier.forEach(WorkerRun::kill));
+                default -> earlier.forEach(WorkerRun::kill);
             }
         }
     }

@@ -17,11 +17,12 @@ public final class Loads {
 
     private static final int TABLES = 4;
     private static final int WORKERS = 12;
+    private static final int CHAINING_WORKERS = 4;
     private static final int READS_AT_ONCE = 64;
 
     private Loads() {}
 
-    /** Something for every rule: tallies at the given rate, random calls to six types, and a training run. */
+    /** Something for every rule: tallies at the given rate, random calls to six types, and two training runs. */
     public static Load mixed(Recorder recorder, int connections, double perSecond, Dice dice) {
         List<Caller> callers = Callers.connect(connections, number -> recorder.caller("caller-" + number));
         List<Request> hot = List.of(Shape.increment(HOT), Shape.increment(HOT), Shape.count(HOT));
@@ -32,6 +33,7 @@ public final class Loads {
             parts.add(new Table(recorder, "table-" + table, dice.split()));
         }
         parts.add(new Training(recorder, WORKERS));
+        parts.add(Training.chained(recorder, CHAINING_WORKERS));
         return () -> {
             for (Load part : parts) {
                 part.finish();

@@ -15,17 +15,28 @@ public final class Training implements Load {
     private static final Duration FINISHING_LIMIT = Recorder.DEADLINE.multipliedBy(2);
 
     private final Recorder recorder;
+    private final boolean chained;
     private final List<CompletableFuture<Void>> completed;
     private final List<WorkerRun> latestRuns = new ArrayList<>();
     private int highestRound;
     private int lastRound = Integer.MAX_VALUE;
 
     public Training(Recorder recorder, int workers) {
+        this(recorder, workers, false);
+    }
+
+    private Training(Recorder recorder, int workers, boolean chained) {
         this.recorder = recorder;
+        this.chained = chained;
         completed = Stream.generate(CompletableFuture<Void>::new).limit(workers).toList();
         for (int worker = 0; worker < workers; worker++) {
             latestRuns.add(new WorkerRun(this, recorder, worker));
         }
+    }
+
+    /** A run with objects of its own, whose workers make the calls after each claim as a chain. */
+    public static Training chained(Recorder recorder, int workers) {
+        return new Training(recorder, workers, true);
     }
 
     public int workers() {
@@ -52,6 +63,15 @@ public final class Training implements Load {
         } catch (ExecutionException | TimeoutException e) {
             throw new IllegalStateException("the workers never finished round " + rounds() + ": " + e, e);
         }
+    }
+
+    boolean isChained() {
+        return chained;
+    }
+
+    /** What a worker or an object is called in this run. */
+    String nameOf(String thing) {
+        return chained ? "chained-" + thing : thing;
     }
 
     synchronized boolean mayBegin(int round) {

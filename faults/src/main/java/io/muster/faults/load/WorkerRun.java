@@ -11,11 +11,13 @@ import io.muster.simulation.model.Result;
 import io.muster.simulation.model.Vector;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** One run of one named worker's program, from its last checkpoint, on a thread and a connection of its own. */
 public final class WorkerRun {
@@ -34,7 +36,7 @@ public final class WorkerRun {
     WorkerRun(Training job, Recorder recorder, int number) {
         this.job = job;
         this.number = number;
-        String name = "worker-" + number;
+        String name = job.nameOf("worker-" + number);
         caller = recorder.caller(name, true, client -> client.clientName(name));
         Thread.startVirtualThread(this::run);
     }
@@ -90,18 +92,37 @@ public final class WorkerRun {
     }
 
     private void play(int round) {
-        long tree = call(round, Shape.increment("trees")).number();
+        long tree = call(round, Shape.increment(job.nameOf("trees"))).number();
         LockSupport.parkNanos(THINKING_NANOS);
-        long[] histogram =
-                new SplittableRandom(tree).longs(HISTOGRAM_LENGTH, 0, 1000).toArray();
-        String stats = "stats-" + round % 5;
-        call(round, Shape.merge(stats, "round-" + round, Vector.of(histogram)));
-        call(
-                round,
+        String stats = job.nameOf("stats-" + round % 5);
+        List<Request> rest = List.of(
+                Shape.merge(stats, "round-" + round, histogram(tree)),
                 round % 2 == 0
-                        ? Shape.arrive("anonymous", job.workers())
-                        : Shape.arrive("numbered", job.workers(), number, round / 2));
-        call(round, Shape.total(stats, "round-" + round));
+                        ? Shape.arrive(job.nameOf("anonymous"), job.workers())
+                        : Shape.arrive(job.nameOf("numbered"), job.workers(), number, round / 2),
+                Shape.total(stats, "round-" + round));
+        if (job.isChained()) {
+            checkTotal(round, chain(round, rest));
+        } else {
+            rest.forEach(request -> call(round, request));
+        }
+    }
+
+    private static Vector histogram(long tree) {
+        return Vector.of(
+                new SplittableRandom(tree).longs(HISTOGRAM_LENGTH, 0, 1000).toArray());
+    }
+
+    /** In the record a chain's calls overlap, so it alone would not show an arrival that came before its merge. */
+    private void checkTotal(int round, Result total) {
+        Vector right = LongStream.rangeClosed(1, job.workers())
+                .mapToObj(place -> histogram((long) round * job.workers() + place))
+                .reduce((left, more) -> left.combine(more, Long::sum))
+                .orElseThrow();
+        if (!right.equals(total.value())) {
+            throw new IllegalStateException(
+                    "worker " + number + "'s chain read " + total + " in round " + round + ", not " + right);
+        }
     }
 
     private void checkpoint(int round) {
@@ -113,14 +134,23 @@ public final class WorkerRun {
     }
 
     private Result call(int round, Request request) {
-        return insist(() -> {
-            Exchange exchange =
-                    caller.send(request, round + "/" + request.method()).join();
-            if (!exchange.isOk()) {
-                throw new Stopped(exchange.result().status(), exchange.toString());
-            }
-            return exchange.result();
-        });
+        return insist(() -> resultOf(caller.send(request, step(round, request)).join()));
+    }
+
+    private Result chain(int round, List<Request> requests) {
+        return insist(() ->
+                resultOf(caller.chain(requests, request -> step(round, request)).getLast()));
+    }
+
+    private static String step(int round, Request request) {
+        return round + "/" + request.method();
+    }
+
+    private static Result resultOf(Exchange exchange) {
+        if (!exchange.isOk()) {
+            throw new Stopped(exchange.result().status(), exchange.toString());
+        }
+        return exchange.result();
     }
 
     /** A named client repeats a call that had no outcome. */

@@ -4,7 +4,10 @@ import io.muster.client.Muster;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Result;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A client whose calls are recorded. A failure is a result like any other, so its futures complete normally. */
@@ -40,6 +43,17 @@ public final class Caller implements AutoCloseable {
             recorder.end(exchange);
             return exchange;
         });
+    }
+
+    /** Makes a named client's calls as one chain. Each is recorded as lasting as long as the whole. */
+    public List<Exchange> chain(List<Request> requests, Function<Request, String> step) {
+        List<CompletableFuture<Exchange>> exchanges = new ArrayList<>();
+        muster.chainAsync(next -> {
+            Caller link = new Caller(recorder, name, probe, next);
+            requests.forEach(request -> exchanges.add(link.send(request, step.apply(request))));
+            return exchanges.getLast();
+        });
+        return exchanges.stream().map(CompletableFuture::join).toList();
     }
 
     public Exchange call(Request request) {
