@@ -1,14 +1,17 @@
 import json
 import struct
 from array import array
+from collections import Counter
 
 import numpy
 import pytest
 from conftest import ROOT, fails_with
 
 from muster import DidNotHappenError, Sparse, Status
+from muster._engine.addresses import Addresses
 from muster._engine.calls import Call, GeneratedId
 from muster._engine.request import Options, Request
+from muster._engine.settings import Settings
 from muster._wire import frames, primitives, values
 from muster._wire.primitives import MalformedError, Reader
 
@@ -53,18 +56,26 @@ def test_malformed_value_vectors(encoded):
         values.read(Reader(bytes.fromhex(encoded)), None)
 
 
+def operation(case):
+    return frames.operation(frames.target(*case["object"]), case["method"], tuple(build(case["arguments"])))
+
+
 def call_frame(case):
-    operation = frames.operation(frames.target(*case["object"]), case["method"], tuple(build(case["arguments"])))
     step = primitives.name("a step", case["step"]) if "step" in case else None
     identity = {"unrecorded": "none", "generated": "generated", "named": "program order", "step": "explicit"}
-    call = Call(identity[case["kind"]], Request("change", Options(None, None, step, case.get("sequence")), operation))
+    request = Request("change", Options(None, None, step, case.get("sequence")))
+    if "operations" in case:
+        request.chain = tuple(map(operation, case["operations"]))
+    else:
+        request.operation = operation(case)
+    call = Call(identity[case["kind"]], request)
     call.request_id, call.retry = case["request_id"], case["retry"]
     if case["wait_limit"] >= 0:
         call.wait_limit_at = case["wait_limit"] / 1000
     if "id" in case:
         call.id, call.stamp = GeneratedId(bytes.fromhex(case["id"])), case["stamp"]
         call.id.floor = case["floor"]
-    return call.head(case["namespace"], primitives.text(case.get("client", "")), case.get("floor"), 0) + operation
+    return b"".join(call.frame(case["namespace"], primitives.text(case.get("client", "")), case.get("floor"), 0))
 
 
 @pytest.mark.parametrize("case", VECTORS["calls"], ids=lambda case: case["kind"])
@@ -72,10 +83,21 @@ def test_call_vectors(case):
     assert call_frame(case).hex() == case["hex"]
 
 
+def test_chain_vector():
+    assert call_frame(VECTORS["chain"]).hex() == VECTORS["chain"]["hex"]
+
+
+def test_clients_given_one_node_spread_evenly_over_those_that_it_lists():
+    addresses = Addresses(Settings(("a:1",), "any", "", None, 30, None, None, None, 0))
+    homes = Counter(addresses.spread("a:1", ["a:1", "b:1", "c:1"], 0) for _ in range(9000))
+    assert homes.keys() == {None, "b:1", "c:1"}
+    assert all(2600 < count < 3400 for count in homes.values())
+
+
 def test_handshake_vectors():
     hello, welcome = VECTORS["hello"], VECTORS["welcome"]
     assert frames.hello(hello["token"]).hex() == hello["hex"]
-    expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["others"]
+    expected = welcome["cluster_id"], bytes.fromhex(welcome["id"]), welcome["cluster_time"], welcome["nodes"]
     assert frames.read_welcome(Reader(bytes.fromhex(welcome["hex"])[5:])) == expected
 
 

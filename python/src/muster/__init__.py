@@ -6,9 +6,10 @@ with muster.Client("10.0.0.1:7400,10.0.0.2:7400") as client:
     client.barrier("step", 6000).wait()
 """
 
+from ._chain import Chain, Pending
 from ._client import AsyncClient, Client
-from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
-from ._handle import Asyncio, Blocking
+from ._errors import ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from ._handle import Asyncio, Blocking, Chained
 from ._namespaces import Namespace, Namespaces
 from ._objects import Barrier, Counter, Latch, Map, Object, Page, Queue, Semaphore, Value
 from ._wire.vectors import Sparse
@@ -18,6 +19,9 @@ __all__ = [
     "Asyncio",
     "Barrier",
     "Blocking",
+    "Chain",
+    "ChainBrokenError",
+    "Chained",
     "Client",
     "Counter",
     "DidNotHappenError",
@@ -29,6 +33,7 @@ __all__ = [
     "Object",
     "OutcomeUnknownError",
     "Page",
+    "Pending",
     "Queue",
     "Semaphore",
     "Sparse",

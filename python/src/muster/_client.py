@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import asynccontextmanager, contextmanager
 from typing import TYPE_CHECKING, Any, Callable, Literal
 
-from ._engine.engine import NAMESPACES, Engine
+from ._chain import Chain, Links
+from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, host_and_port
 from ._handle import Asyncio, Blocking, Form, Handle, Session, checked_deadline, remote, with_wait_limit
 from ._namespaces import Namespace, Namespaces
-from ._objects import Barrier, Counter, Latch, Map, Object, Queue, Semaphore, Value
+from ._objects import Objects
 from ._wire import frames, primitives
 
 if TYPE_CHECKING:
@@ -23,7 +25,7 @@ if TYPE_CHECKING:
     from ._net.driver import Driver
 
 
-class BaseClient(Handle[Form]):
+class BaseClient(Objects[Form]):
     def __init__(
         self,
         cluster: str | Sequence[str] | None = None,
@@ -59,36 +61,12 @@ class BaseClient(Handle[Form]):
             _addresses(cluster), nodes, token, name, checked_deadline(deadline), _numpy(vectors), *_scope(namespace)
         )
         context = _tls_context(tls)
-        super().__init__(Session(self._driver_class()(Engine(settings), context)), Options())
-
-    def counter(self, name: str) -> Counter[Form]:
-        return Counter(self, "counter", name)
-
-    def map(self, name: str) -> Map[Form]:
-        return Map(self, "map", name)
-
-    def latch(self, name: str) -> Latch[Form]:
-        return Latch(self, "latch", name)
-
-    def barrier(self, name: str, parties: int) -> Barrier[Form]:
-        return Barrier(self, name, parties)
-
-    def value(self, name: str) -> Value[Form]:
-        return Value(self, "value", name)
-
-    def queue(self, name: str) -> Queue[Form]:
-        return Queue(self, "queue", name)
-
-    def semaphore(self, name: str) -> Semaphore[Form]:
-        return Semaphore(self, "semaphore", name)
-
-    def object(self, type: str, name: str) -> Object[Form]:
-        """A handle on an object of any type, whose methods are called by name."""
-        return Object(self, type, name)
+        self._session = Session(self._driver_class()(Engine(settings), context))
+        super().__init__(self._session, Options())
 
     @property
     def namespaces(self) -> Namespaces[Form]:
-        return Namespaces(self, *NAMESPACES)
+        return Namespaces(self, self._session)
 
     @property
     def cluster_id(self) -> str | None:
@@ -147,6 +125,7 @@ class BaseClient(Handle[Form]):
 
     def _view(self, options: Options) -> Self:
         view = type(self).__new__(type(self))
+        view._session = self._session
         Handle.__init__(view, self._session, options)
         return view
 
@@ -164,6 +143,16 @@ class Client(BaseClient[Blocking]):
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    @contextmanager
+    def chain(self) -> Iterator[Chain]:
+        """Collects a named client's calls, and at the end of the block makes them one after another, in one round trip.
+
+        Raises ChainBrokenError if one did not happen after others had. After an unknown outcome, repeat all of it.
+        """
+        with Links(self._options) as links:
+            yield Chain(links, self._options)
+            self._session.run(links.as_request())
+
     @staticmethod
     def _driver_class() -> type[Driver]:
         from ._net.blocking import BlockingDriver
@@ -179,6 +168,13 @@ class AsyncClient(BaseClient[Asyncio]):
 
     async def __aexit__(self, *_: object) -> None:
         self.close()
+
+    @asynccontextmanager
+    async def chain(self) -> AsyncIterator[Chain]:
+        """As `Client.chain`. The calls inside the block are not awaited."""
+        with Links(self._options) as links:
+            yield Chain(links, self._options)
+            await self._session.run(links.as_request())
 
     @staticmethod
     def _driver_class() -> type[Driver]:

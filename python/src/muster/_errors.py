@@ -37,7 +37,7 @@ FIRST_SEND_AGAIN = 64
 
 
 class MusterError(Exception):
-    """A call failed. The two subclasses say whether it can have taken effect."""
+    """A call failed. The subclasses say whether it can have taken effect."""
 
     def __init__(self, status: Status, message: str) -> None:
         super().__init__(status, message)
@@ -50,6 +50,18 @@ class MusterError(Exception):
 
 class DidNotHappenError(MusterError):
     """The call took no effect and never will."""
+
+
+class ChainBrokenError(MusterError):
+    """A chain's first `calls_done` calls took effect, the next did not happen, and the rest were not made."""
+
+    def __init__(self, status: Status, message: str, calls_done: int) -> None:
+        super().__init__(status, message)
+        self.args = (status, message, calls_done)
+        self.calls_done = calls_done
+
+    def __str__(self) -> str:
+        return f"the chain broke at its call {self.calls_done + 1}: {super().__str__()}"
 
 
 class OutcomeUnknownError(MusterError):

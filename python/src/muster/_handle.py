@@ -1,10 +1,10 @@
-"""Lets one definition of a method serve both the blocking client and the asyncio one."""
+"""Lets one definition of a method serve the blocking client, the asyncio one and their chains."""
 
 from __future__ import annotations
 
 import os
 from functools import wraps
-from typing import TYPE_CHECKING, Any, Callable, Generic, TypeVar, cast, overload
+from typing import TYPE_CHECKING, Any, Callable, Generic, Protocol, TypeVar, cast, overload
 
 from ._engine.request import Kind, Options, Request
 from ._wire import frames
@@ -14,6 +14,7 @@ if TYPE_CHECKING:
 
     from typing_extensions import Concatenate, ParamSpec
 
+    from ._chain import Pending
     from ._net.driver import Driver
 
     P = ParamSpec("P")
@@ -29,8 +30,18 @@ class Asyncio:
     """In a type such as `Counter[Asyncio]`: methods return coroutines."""
 
 
-Form = TypeVar("Form", Blocking, Asyncio)
+class Chained:
+    """In a type such as `Counter[Chained]`: methods add calls to a chain, and return `Pending` results."""
+
+
+Form = TypeVar("Form", Blocking, Asyncio, Chained)
 T = TypeVar("T")
+
+
+class Runner(Protocol):
+    """Where a handle's requests go."""
+
+    def run(self, request: Request[Any]) -> Any: ...
 
 
 class Session:
@@ -44,12 +55,15 @@ class Session:
             self._driver = self._driver.for_child()
         return self._driver
 
+    def run(self, request: Request[Any]) -> Any:
+        return self.driver().run(request)
+
 
 class Handle(Generic[Form]):
     """Anything that has `remote` methods."""
 
-    def __init__(self, session: Session, options: Options) -> None:
-        self._session = session
+    def __init__(self, runner: Runner, options: Options) -> None:
+        self._runner = runner
         self._options = options
 
 
@@ -57,7 +71,7 @@ class Target(Handle[Form]):
     """A handle on one object."""
 
     def __init__(self, parent: Handle[Any], type_name: str, name: str) -> None:
-        super().__init__(parent._session, parent._options)
+        super().__init__(parent._runner, parent._options)
         self._target = frames.target(type_name, name)
         self._system = type_name.startswith("$")
         self.type = type_name
@@ -78,15 +92,17 @@ if TYPE_CHECKING:
         def __get__(self, handle: Handle[Blocking], owner: object) -> Callable[P, T]: ...
         @overload
         def __get__(self, handle: Handle[Asyncio], owner: object) -> Callable[P, Coroutine[Any, Any, T]]: ...
+        @overload
+        def __get__(self, handle: Handle[Chained], owner: object) -> Callable[P, Pending[T]]: ...
         def __get__(self, handle: object, owner: object) -> object: ...
 
 
 def remote(describe: Callable[Concatenate[Any, P], Request[T]]) -> Method[P, T]:
-    """Turns a method that describes a request into one that has the client's driver run it."""
+    """Turns a method that describes a request into one that hands it to the handle's runner."""
 
     @wraps(describe)
     def run(handle: Handle[Any], /, *arguments: P.args, **keywords: P.kwargs) -> Any:
-        return handle._session.driver().run(describe(handle, *arguments, **keywords))
+        return handle._runner.run(describe(handle, *arguments, **keywords))
 
     return cast("Method[P, T]", run)
 

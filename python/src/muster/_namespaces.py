@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
+from ._engine.engine import NAMESPACES
 from ._engine.request import Request
-from ._handle import Form, Target, given, millis, remote
+from ._handle import Form, Handle, Session, Target, given, millis, remote
 
 
 class Namespace(NamedTuple):
@@ -31,6 +32,10 @@ class Namespace(NamedTuple):
 
 class Namespaces(Target[Form]):
     """The cluster's namespaces."""
+
+    def __init__(self, parent: Handle[Any], session: Session) -> None:
+        super().__init__(parent, *NAMESPACES)
+        self._session = session
 
     @remote
     def create(self, name: str, *, ttl: float | None = None) -> Request[Namespace]:

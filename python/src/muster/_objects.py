@@ -283,3 +283,32 @@ class Semaphore(SharedObject[Form]):
     def renew(self, lease: int, ttl: float) -> Request[bool]:
         """Gives a lease a new time to live, and says whether it was still held."""
         return self._request("change", "renew", lease, millis(ttl))
+
+
+class Objects(Handle[Form]):
+    """Gives out handles."""
+
+    def counter(self, name: str) -> Counter[Form]:
+        return Counter(self, "counter", name)
+
+    def map(self, name: str) -> Map[Form]:
+        return Map(self, "map", name)
+
+    def latch(self, name: str) -> Latch[Form]:
+        return Latch(self, "latch", name)
+
+    def barrier(self, name: str, parties: int) -> Barrier[Form]:
+        return Barrier(self, name, parties)
+
+    def value(self, name: str) -> Value[Form]:
+        return Value(self, "value", name)
+
+    def queue(self, name: str) -> Queue[Form]:
+        return Queue(self, "queue", name)
+
+    def semaphore(self, name: str) -> Semaphore[Form]:
+        return Semaphore(self, "semaphore", name)
+
+    def object(self, type: str, name: str) -> Object[Form]:
+        """A handle on an object of any type, whose methods are called by name."""
+        return Object(self, type, name)

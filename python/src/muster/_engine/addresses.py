@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
-from .._wire.frames import WELCOME_SAMPLE
 from .settings import Settings
 from .timing import NEVER, draw
 
@@ -18,10 +17,10 @@ class Addresses:
         self._avoided_until: dict[str, float] = {}
         self._listed_failed = False
 
-    def learn(self, welcomer: str, others: list[str]) -> None:
+    def learn(self, welcomer: str, listed: list[str]) -> None:
         self._listed_failed = False
         if self._nodes != "only-given":
-            self._known = tuple(dict.fromkeys([*self._given, welcomer, *others]))
+            self._known = tuple(dict.fromkeys([*self._given, welcomer, *listed]))
 
     def are_many(self) -> bool:
         """More than a group's replicas, so that the cluster may well serve with two of them silent."""
@@ -49,15 +48,13 @@ class Addresses:
             return trusted[draw(len(trusted))]
         return min(candidates, key=self._avoided_until.__getitem__, default=None)
 
-    def spread(self, others: list[str], now: float) -> str | None:
+    def spread(self, first: str, listed: list[str], now: float) -> str | None:
         """Where to go from the first node, if anywhere, so that clients given few addresses spread evenly."""
-        if self._nodes != "any" or len(self._given) > len(others):
+        if self._nodes != "any" or len(self._given) >= len(listed):
             return None
-        trusted = self._trusted(others, now)
-        # A full sample stands for a cluster of unknown size, in which staying would give this node over its share.
-        may_stay = len(others) < WELCOME_SAMPLE or not trusted
-        drawn = draw(len(trusted) + may_stay)
-        return trusted[drawn] if drawn < len(trusted) else None
+        trusted = self._trusted(listed, now)
+        drawn = trusted[draw(len(trusted))] if trusted else first
+        return None if drawn == first else drawn
 
     def _trusted(self, candidates: Sequence[str], now: float) -> list[str]:
         return [address for address in candidates if now >= self._avoided_until.get(address, -NEVER)]

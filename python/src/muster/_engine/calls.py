@@ -63,6 +63,10 @@ class Call:
         self.identity = identity
         self.kind = request.kind
         self.operation = request.operation
+        #: A chain is one call with several numbers. It is always sent from its first operation that has no result.
+        self.chain = request.chain
+        #: Never the last operation's, so that a chain whose caller missed its outcome has something left to send.
+        self.earlier_results: list[Any] = []
         self.system = request.system
         self.step = request.options.step
         self.sequence = request.options.sequence
@@ -70,24 +74,43 @@ class Call:
     def may_have_happened(self) -> bool:
         return self.retry or self.stage == "sent"
 
-    def head(self, namespace: int, client_name: bytes, named_floor: int, now: float) -> bytes:
+    def is_repeated_by(self, request: Request[Any]) -> bool:
+        return self.operation == request.operation and self.chain == request.chain
+
+    def describe(self) -> str:
+        if self.chain:
+            return f"a chain at {frames.describe(self.chain[len(self.earlier_results)])}"
+        return frames.describe(self.operation)
+
+    def frame(self, namespace: int, client_name: bytes, named_floor: int, now: float) -> tuple[bytes, bytes]:
+        """In two parts, so that a large operation is not copied."""
+        if not self.chain:
+            header = self._header(self.sequence, namespace, client_name, named_floor, now)
+            return frames.call_head(self.request_id, header, len(self.operation)), self.operation
+        calls = [
+            (self._header(self.sequence + place, namespace, client_name, named_floor, now), self.chain[place])
+            for place in range(len(self.earlier_results), len(self.chain))
+        ]
+        return frames.chain(self.request_id, calls)
+
+    def _header(self, number: int, namespace: int, client_name: bytes, named_floor: int, now: float) -> bytes:
         limit = frames.NO_WAIT_LIMIT
         if self.wait_limit_at != NEVER and self.identity != "none":
             limit = math.ceil(max(0.0, self.wait_limit_at - now) * 1000)
         if self.id is not None:
             flags = frames.GENERATED
-            identity = frames.numbered(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp)
+            identity = frames.numbered(self.id.encoded, number, self.id.floor) + varint(self.stamp)
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
         elif self.step is not None:
             flags, identity = frames.STEP, client_name + self.step
         else:
-            floor = 0 if self.identity == "explicit" else min(named_floor, self.sequence)
-            flags, identity = frames.NAMED, frames.numbered(client_name, self.sequence, floor)
+            floor = 0 if self.identity == "explicit" else min(named_floor, number)
+            flags, identity = frames.NAMED, frames.numbered(client_name, number, floor)
         if self.retry:
             flags |= frames.RETRY
         namespace = frames.DEFAULT_NAMESPACE if self.system else namespace
-        return frames.call_head(self.request_id, flags, namespace, limit, identity, len(self.operation))
+        return frames.header(flags, namespace, limit, identity)
 
 
 class Calls:

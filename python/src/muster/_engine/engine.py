@@ -142,7 +142,7 @@ class Engine:
                 if current_id.results_held_up() > _MAX_RESULTS_HELD_UP:
                     self.home.renew(channel, now)
             self.calls.sent(call)
-            channel.send(call.head(self._namespace or 0, program.encoded_name, program.floor, now), call.operation)
+            channel.send(*call.frame(self._namespace or 0, program.encoded_name, program.floor, now))
 
     def _answer_locally(self, call: Call) -> bool:
         wanted = None if call.request is None else call.request.cluster_id

@@ -98,12 +98,12 @@ class Home:
         channel.id = GeneratedId(welcome.client_id)
         channel.cluster_time = welcome.cluster_time
         channel.welcomed_at = channel.cluster_time_at = now
-        self._addresses.learn(channel.address, welcome.others)
+        self._addresses.learn(channel.address, welcome.nodes)
         if self._needs_node():
             self._adopt(channel, now)
         if not self._ever_welcomed:
             self._ever_welcomed = True
-            fairer = self._addresses.spread(welcome.others, now)
+            fairer = self._addresses.spread(channel.address, welcome.nodes, now)
             if fairer is not None:
                 self._open(fairer, now)
 

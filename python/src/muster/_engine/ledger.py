@@ -5,8 +5,8 @@ from __future__ import annotations
 from collections import deque
 from typing import Any
 
-from .._errors import FIRST_UNKNOWN, DidNotHappenError, MusterError, OutcomeUnknownError, Status
-from .._wire.frames import Result, describe
+from .._errors import FIRST_UNKNOWN, ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._wire.frames import Result
 from .calls import Call, Calls, Identity
 from .program import ProgramOrder
 from .request import WAITS, Request
@@ -36,6 +36,7 @@ class Ledger:
             self.finish(request, None, error)
             return
         request.call = call
+        request.earlier_results = call.earlier_results
         if call.result is not None:
             self._deliver(request, call, call.result)
             return
@@ -44,6 +45,9 @@ class Ledger:
         self._calls.due_by(request.deadline)
 
     def answered(self, call: Call, result: Result) -> None:
+        if call.chain and not result.status and len(call.earlier_results) + 1 < len(call.chain):
+            call.earlier_results.append(result.value)
+            return
         request, call.request = call.request, None
         call.result = result
         if request is not None:
@@ -78,7 +82,7 @@ class Ledger:
         """An earlier run of a named client may have made a call that this run never sent."""
         call = request.call
         assert call is not None
-        what = "connecting" if call.kind == "ready" else describe(call.operation)
+        what = "connecting" if call.kind == "ready" else call.describe()
         error: MusterError
         if call.identity in ("program order", "explicit") or call.may_have_happened():
             error = OutcomeUnknownError(Status.NO_ANSWER, f"the outcome of {what} is unknown: {why}")
@@ -103,6 +107,8 @@ class Ledger:
         elif status in _RELAYS_REFUSALS and call.retry:
             message = f"{value}; an earlier copy of the call may have got through"
             self.finish(request, None, OutcomeUnknownError(status, message))
+        elif call.earlier_results:
+            self.finish(request, None, ChainBrokenError(status, value, len(call.earlier_results)))
         else:
             self.finish(request, None, DidNotHappenError(status, value))
 
@@ -122,6 +128,8 @@ class Ledger:
     def _identity_of(self, request: Request[Any]) -> Identity:
         if request.kind in ("unrecorded", "ready"):
             return "none"
+        if request.chain:
+            self.program.check_chain(request.chain)
         if request.options.step is not None or request.options.sequence:
             self.program.require_name("a step key or a sequence number")
             return "explicit"

@@ -6,8 +6,12 @@ from typing import Any
 
 from .._errors import DidNotHappenError, Status
 from .._wire import frames, primitives
+from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES
 from .calls import Call
 from .request import Request
+
+#: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
+_HEADER_BYTES = 48
 
 
 class ProgramOrder:
@@ -29,6 +33,16 @@ class ProgramOrder:
         if self.name is None:
             raise RuntimeError(f"{feature} needs a named client: pass name= when making the client")
 
+    def check_chain(self, operations: tuple[bytes, ...]) -> None:
+        self.require_name("a chain")
+        size = sum(map(len, operations)) + len(operations) * (_HEADER_BYTES + len(str(self.name).encode()))
+        if len(operations) > MAX_CHAIN_CALLS or size > MAX_PAYLOAD_BYTES:
+            raise DidNotHappenError(
+                Status.TOO_LARGE,
+                f"a chain of {len(operations)} calls and {size} bytes is over the limit of "
+                f"{MAX_CHAIN_CALLS} calls or {MAX_PAYLOAD_BYTES} bytes",
+            )
+
     def number(self, request: Request[Any]) -> Call:
         """The unsettled call that the request repeats, or else a call with the next number."""
         if self.inherited:
@@ -40,7 +54,7 @@ class ProgramOrder:
         else:
             call = Call("program order", request)
             call.sequence = self._next
-            self._next += 1
+            self._next += len(request.chain) or 1
         self._under_way += 1
         return call
 
@@ -79,11 +93,11 @@ class ProgramOrder:
     def _repeated(self, request: Request[Any]) -> Call:
         numbers = sorted(self._unsettled)
         for number in numbers:
-            if self._unsettled[number].operation == request.operation:
+            if self._unsettled[number].is_repeated_by(request):
                 return self._unsettled.pop(number)
         raise DidNotHappenError(
             Status.CONFLICT,
-            f"call {numbers[0]} of client {self.name}, {frames.describe(self._unsettled[numbers[0]].operation)}, "
+            f"call {numbers[0]} of client {self.name}, {self._unsettled[numbers[0]].describe()}, "
             "has no recorded outcome: make that call again before any other, or start the worker again",
         )
 

@@ -8,6 +8,8 @@ from .._errors import MusterError, Status
 from .timing import NEVER
 
 if TYPE_CHECKING:
+    from collections.abc import Sequence
+
     from .calls import Call
 
 T = TypeVar("T")
@@ -35,6 +37,10 @@ class Request(Generic[T]):
     call: Call | None = None
     #: The only cluster to which it may be sent.
     cluster_id: str | None = None
+    #: A chain's operations, in place of the one.
+    chain: tuple[bytes, ...] = ()
+    #: Those that a chain has so far, apart from its last call's, which is the value.
+    earlier_results: Sequence[Any] = ()
     deadline = NEVER
     done = False
     value: Any = None

@@ -11,11 +11,11 @@ from .primitives import BYTE, MalformedError, Reader, name, text, varint
 
 VERSION = 1
 MAX_TOKEN_BYTES = 4080
-WELCOME_SAMPLE = 16
 DEFAULT_NAMESPACE = 0
 NO_WAIT_LIMIT = -1
 
 HELLO, WELCOME, GOODBYE, CALL, REPLY, PING, PONG, MOVE_ON = range(1, 9)
+CHAIN = 10
 UNRECORDED, GENERATED, NAMED, STEP = range(4)
 RETRY = 4
 
@@ -26,7 +26,8 @@ class Welcome(NamedTuple):
     cluster_id: str
     client_id: bytes
     cluster_time: int
-    others: list[str]
+    #: An even sample, which may include the node that sent it.
+    nodes: list[str]
 
 
 class Result(NamedTuple):
@@ -45,12 +46,19 @@ def hello(token: str) -> bytes:
     return frame(HELLO, b"MSTR" + varint(VERSION) + text(token))
 
 
-def call_head(
-    request_id: int, flags: int, namespace: int, wait_limit_millis: int, identity: bytes, operation_bytes: int
-) -> bytes:
+def header(flags: int, namespace: int, wait_limit_millis: int, identity: bytes) -> bytes:
+    return b"".join((BYTE[flags], varint(namespace), varint(wait_limit_millis + 1), identity))
+
+
+def call_head(request_id: int, call_header: bytes, operation_bytes: int) -> bytes:
     """All of a call's frame that comes before its operation."""
-    body = b"".join((varint(request_id), BYTE[flags], varint(namespace), varint(wait_limit_millis + 1), identity))
-    return frame(CALL, body, operation_bytes)
+    return frame(CALL, varint(request_id) + call_header, operation_bytes)
+
+
+def chain(request_id: int, calls: list[tuple[bytes, bytes]]) -> tuple[bytes, bytes]:
+    """The start of a chain's frame and the rest, given each call's header and operation."""
+    rest = b"".join(part for call in calls for part in (sum(map(len, call)).to_bytes(4, "little"), *call))
+    return frame(CHAIN, varint(request_id), len(rest)), rest
 
 
 def numbered(client: bytes, sequence: int, floor: int) -> bytes:

@@ -57,14 +57,22 @@ class PublishedVectorsTest {
     @MethodSource("calls")
     void aCallIsWritten(JsonNode call) {
         assertFrame(call, Frames.CALL, out -> {
-            writeHeader(out.varint(call.get("request_id").asLong()), call);
-            JsonNode object = call.get("object");
-            Operation.begin(
-                    out,
-                    object.get(0).asText(),
-                    object.get(1).asText(),
-                    call.get("method").asText());
-            call.get("arguments").forEach(argument -> Values.write(out, build(argument)));
+            writeHeader(out.varint(call.get("request_id").asLong()), call, 0);
+            writeOperation(out, call);
+        });
+    }
+
+    @Test
+    void aChainIsWritten() throws IOException {
+        JsonNode chain = section("chain");
+        assertFrame(chain, Frames.CHAIN, out -> {
+            out.varint(chain.get("request_id").asLong());
+            for (int place = 0; place < chain.get("operations").size(); place++) {
+                int begun = out.beginSection();
+                writeHeader(out, chain, place);
+                writeOperation(out, chain.get("operations").get(place));
+                out.endSection(begun);
+            }
         });
     }
 
@@ -95,8 +103,8 @@ class PublishedVectorsTest {
         assertFrame(welcome, Frames.WELCOME, out -> {
             out.varint(Frames.VERSION).text(welcome.get("cluster_id").asText()).raw(bytes(welcome.get("id")));
             out.varint(welcome.get("cluster_time").asLong())
-                    .varint(welcome.get("others").size());
-            welcome.get("others").forEach(address -> out.text(address.asText()));
+                    .varint(welcome.get("nodes").size());
+            welcome.get("nodes").forEach(address -> out.text(address.asText()));
         });
     }
 
@@ -109,11 +117,21 @@ class PublishedVectorsTest {
         assertThat(JSON.convertValue(section("statuses"), Object.class)).isEqualTo(codes);
     }
 
-    private static void writeHeader(ByteWriter out, JsonNode call) {
+    private static void writeOperation(ByteWriter out, JsonNode call) {
+        JsonNode object = call.get("object");
+        Operation.begin(
+                out,
+                object.get(0).asText(),
+                object.get(1).asText(),
+                call.get("method").asText());
+        call.get("arguments").forEach(argument -> Values.write(out, build(argument)));
+    }
+
+    private static void writeHeader(ByteWriter out, JsonNode call, int placeInChain) {
         int flags = call.get("retry").asBoolean() ? CallHeader.RETRY : 0;
         long namespace = call.get("namespace").asLong();
         long limit = call.get("wait_limit").asLong();
-        long sequence = call.path("sequence").asLong();
+        long sequence = call.path("sequence").asLong() + placeInChain;
         long floor = call.path("floor").asLong();
         byte[] client = call.path("client").asText().getBytes(StandardCharsets.UTF_8);
         byte[] step = call.path("step").asText().getBytes(StandardCharsets.UTF_8);
