@@ -2,6 +2,7 @@ package io.muster.forest;
 
 import io.muster.client.Muster;
 import io.muster.client.SharedValue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** A recipe shared among a number of workers, and where its trees are kept in the run's namespace. */
@@ -47,7 +48,7 @@ public record Job(Recipe recipe, int workers) {
                 : recipe.seedling();
     }
 
-    void writeTree(Muster muster, int number, Tree tree) {
-        muster.value("tree/" + number).set(tree.encode());
+    CompletableFuture<Void> writeTreeAsync(Muster muster, int number, Tree tree) {
+        return muster.value("tree/" + number).setAsync(tree.encode());
     }
 }

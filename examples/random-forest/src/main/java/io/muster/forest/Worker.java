@@ -61,7 +61,7 @@ final class Worker {
         job.recipe()
                 .count(tree, job.readTree(muster, tree), shard, job.shards())
                 .forEach((node, cells) -> counted.put(node.toString(), sparse(cells)));
-        histograms(tree).mergeAll(counted);
+        histograms(muster, tree).mergeAll(counted);
         afterMerge.accept(level);
     }
 
@@ -70,15 +70,18 @@ final class Worker {
         Map<Integer, long[]> sums = new HashMap<>();
         String after = null;
         do {
-            SharedMap.Page page = histograms(tree).page(after, PAGE_SIZE);
+            SharedMap.Page page = histograms(muster, tree).page(after, PAGE_SIZE);
             page.entries().forEach((node, cells) -> sums.put(Integer.valueOf(node), (long[]) cells));
             after = page.next();
         } while (after != null);
-        job.writeTree(muster, tree, job.recipe().split(tree, job.readTree(muster, tree), sums));
-        histograms(tree).delete();
+        Tree grown = job.recipe().split(tree, job.readTree(muster, tree), sums);
+        muster.chain(next -> {
+            job.writeTreeAsync(next, tree, grown);
+            return histograms(next, tree).deleteAsync();
+        });
     }
 
-    private SharedMap histograms(int tree) {
+    private static SharedMap histograms(Muster muster, int tree) {
         return muster.map("histograms/" + tree);
     }
 
