@@ -2,6 +2,7 @@ package io.muster.node.group;
 
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** The calls that a primary has gathered for its log, cut into entries. */
@@ -40,11 +41,8 @@ final class Batch {
     /** Adds a run of calls that are sent for the first time. The bytes are kept, and must not change. */
     void addNew(byte[] bytes, int offset, int length) {
         int copied = offset;
-        for (envelopes.wrap(bytes, offset, length); envelopes.next(); ) {
-            if (folds.offer(envelopes)) {
-                gathered.raw(bytes, copied, envelopes.start() - copied);
-                copied = envelopes.end();
-            }
+        for (envelopes.wrap(bytes, offset, length); foldsAnother(); copied = envelopes.end()) {
+            gathered.raw(bytes, copied, envelopes.start() - copied);
         }
         gathered.raw(bytes, copied, offset + length - copied);
         cutIfDue();
@@ -70,6 +68,20 @@ final class Batch {
         }
         entryEnds.clear();
         gathered.clear();
+    }
+
+    /** Moves on to the next call that is taken for a fold, if there is one. */
+    private boolean foldsAnother() {
+        try {
+            while (envelopes.next()) {
+                if (folds.offer(envelopes)) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (MalformedException e) {
+            return false; // The rest is logged as it came, and the replicas report and skip it.
+        }
     }
 
     private void cutIfDue() {
