@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** One key range of a {@link KeyTable}: a linear-probing table, small enough to rebuild between two calls. */
 final class Segment<T extends Item> {
     private static final int MIN_CAPACITY = 4;
-    private static final int SPLIT_CAPACITY = 4096;
+    /** Few enough segments for the cache to hold them all, and a split still takes only a millisecond. */
+    private static final int SPLIT_CAPACITY = 1 << 15;
+
     private static final float MAX_LOAD = 0.75f;
 
     private long[] keys = new long[MIN_CAPACITY];

@@ -29,25 +29,25 @@ class ImagesTest {
 
     @Test
     void anImageIsUntouchedByGrowthDeletionAndDrops() {
-        addToCounters(0, 10_000, 0);
-        addToCounters(0, 10_000, 1);
+        addToCounters(0, 80_000, 0);
+        addToCounters(0, 80_000, 1);
         long digest = group.digest();
         GroupState.Image image = group.state.freeze();
         List<byte[]> chunks = new ArrayList<>(List.of(image.nextChunk()));
 
-        for (int i = 1; i < 10_000; i += 2) {
+        for (int i = 1; i < 80_000; i += 2) {
             group.send(generated(1, i).call("counter", "" + i, "delete"));
         }
         chunks.add(image.nextChunk());
-        addToCounters(10_000, 30_000, 0);
+        addToCounters(80_000, 240_000, 0);
         group.range("drop", 1);
         chunks.addAll(Replica.drain(image));
 
         assertThat(image.digest()).isEqualTo(digest);
         Replica restored = new Replica(Replica.restore(chunks));
         assertThat(restored.digest()).isEqualTo(digest);
-        assertThat(restored.state.objectCount()).isEqualTo(20_000);
-        assertThat(group.state.objectCount()).isEqualTo(30_000);
+        assertThat(restored.state.objectCount()).isEqualTo(160_000);
+        assertThat(group.state.objectCount()).isEqualTo(240_000);
     }
 
     @Test
