@@ -10,7 +10,7 @@ import io.muster.state.GroupStates;
  * @param stateBytes objects and records past this make the node refuse growth
  * @param keptLogBytes log kept in memory for backups that are behind; past it they get a snapshot
  * @param queuedBytes calls that one relay, or one group's primary, may have under way
- * @param deferredEntryBytes a backup applies entries this large on another thread; smaller ones are not worth waking it
+ * @param deferredEntryBytes a backup gathers entries up to this, or for a tick, before it wakes the thread that applies them
  * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots, before they are renewed
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
@@ -36,7 +36,7 @@ public record NodeSettings(
                 memoryBytes / 2,
                 Math.min(memoryBytes / 8, 512 << 20),
                 Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
-                4 << 10,
+                16 << 10,
                 512 << 20,
                 256 << 20,
                 60_000,

@@ -3,10 +3,13 @@ package io.muster.node.group;
 import io.muster.node.relay.Envelopes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
+import io.muster.replication.Entry;
 import io.muster.state.Envelope;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,29 +25,51 @@ final class CallRuns {
     private final Envelopes members = new Envelopes();
     private final Envelope[] calls = new Envelope[RUN];
 
+    /** The entry that begins just before each call, if one does. */
+    private final @Nullable Beginning[] beginnings = new Beginning[RUN + 1];
+
+    private int count;
+    private int total;
+    private boolean full;
+
+    private record Beginning(long elapsedMillis, long clusterTime, boolean full) {}
+
     CallRuns() {
         Arrays.setAll(calls, _ -> new Envelope());
     }
 
-    /** Applies the body of a {@link Commands#CALLS} entry, and returns how many calls it had. */
-    int apply(GroupState state, ByteReader entry, Replies replies) {
-        state.advance(entry.varint(), entry.varint(), replies);
-        boolean full = entry.bool();
-        return run(state, entry.array(), entry.position(), entry.remaining(), full, replies);
+    /** Applies {@link Commands#CALLS} entries, and returns how many calls they had. A run may span several. */
+    int apply(GroupState state, List<Entry> entries, Replies replies) {
+        total = 0;
+        for (Entry entry : entries) {
+            if (beginnings[count] != null) {
+                runParsed(state, replies);
+            }
+            ByteReader in = entry.body();
+            beginnings[count] = new Beginning(in.varint(), in.varint(), in.bool());
+            parse(state, in.array(), in.position(), in.remaining(), replies);
+        }
+        runParsed(state, replies);
+        return total;
     }
 
-    /** Applies the calls, or runs them if they are reads. Returns how many there were. */
-    int run(GroupState state, byte[] bytes, int offset, int length, boolean full, Replies replies) {
-        int total = 0;
-        int count = 0;
+    /** Runs calls that are in no entry, as reads are. Returns how many there were. */
+    int run(GroupState state, byte[] bytes, int offset, int length, Replies replies) {
+        total = 0;
+        full = false;
+        parse(state, bytes, offset, length, replies);
+        runParsed(state, replies);
+        return total;
+    }
+
+    private void parse(GroupState state, byte[] bytes, int offset, int length, Replies replies) {
         try {
             for (envelopes.wrap(bytes, offset, length); envelopes.next(); ) {
                 if (count == RUN || envelopes.isFold()) {
-                    total += runParsed(state, count, full, replies);
-                    count = 0;
+                    runParsed(state, replies);
                 }
                 if (envelopes.isFold()) {
-                    total += applyFold(state, full, replies);
+                    applyFold(state, replies);
                 } else {
                     envelopes.parseInto(calls[count]);
                     count++;
@@ -54,14 +79,16 @@ final class CallRuns {
             // Stopping would stop every replica, again on each replay. All skip the same calls, and relays resend them.
             LOG.error("A peer passed on a malformed call: {}", e.getMessage());
         }
-        return total + runParsed(state, count, full, replies);
     }
 
-    private int runParsed(GroupState state, int count, boolean full, Replies replies) {
-        if (count >= LEAST_PREFETCHED) {
-            state.prefetch(calls, count);
+    private void runParsed(GroupState state, Replies replies) {
+        int parsed = count;
+        count = 0;
+        if (parsed >= LEAST_PREFETCHED) {
+            state.prefetch(calls, parsed);
         }
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < parsed; i++) {
+            beginEntryAt(i, state, replies);
             Envelope next = calls[i];
             if (!next.call().isRead()) {
                 state.apply(next, full, replies);
@@ -69,18 +96,28 @@ final class CallRuns {
                 state.read(next, replies);
             }
         }
-        return count;
+        beginEntryAt(parsed, state, replies);
+        total += parsed;
     }
 
-    private int applyFold(GroupState state, boolean full, Replies replies) {
-        int count = 0;
-        for (envelopes.openFold(members); count < RUN && members.next(); count++) {
-            members.parseInto(calls[count]);
+    private void beginEntryAt(int index, GroupState state, Replies replies) {
+        Beginning beginning = beginnings[index];
+        if (beginning != null) {
+            beginnings[index] = null;
+            full = beginning.full;
+            state.advance(beginning.elapsedMillis, beginning.clusterTime, replies);
         }
-        if (count == 0 || members.next()) {
+    }
+
+    private void applyFold(GroupState state, Replies replies) {
+        int size = 0;
+        for (envelopes.openFold(members); size < RUN && members.next(); size++) {
+            members.parseInto(calls[size]);
+        }
+        if (size == 0 || members.next()) {
             throw new MalformedException("a fold must have 1 to " + RUN + " members");
         }
-        state.prefetch(calls, count);
-        return state.applyFold(Arrays.asList(calls).subList(0, count), full, replies) ? count : 0;
+        state.prefetch(calls, size);
+        total += state.applyFold(Arrays.asList(calls).subList(0, size), full, replies) ? size : 0;
     }
 }

@@ -177,6 +177,8 @@ public final class Group {
         noticeLeadership();
         if (primary != null) {
             primary.tick(state());
+        } else if (state != null) {
+            state.handOver();
         }
     }
 
@@ -289,19 +291,12 @@ public final class Group {
     private void applyCalls(Entry entry) {
         LazyState lazy = lazyState();
         if (primary != null) {
-            callsServed += groups.runs.apply(lazy.get(), entry.body(), services.replies());
-        } else if (isWorthDeferring(lazy, entry)) {
+            callsServed += groups.runs.apply(lazy.get(), List.of(entry), services.replies());
+        } else if (!groups.isLoading() && lazy.hasRoom()) {
             lazy.defer(entry);
         } else {
-            groups.runs.apply(lazy.get(), entry.body(), Replies.NONE);
+            groups.runs.apply(lazy.get(), List.of(entry), Replies.NONE);
         }
-    }
-
-    private boolean isWorthDeferring(LazyState lazy, Entry entry) {
-        return !groups.isLoading()
-                && lazy.hasRoom()
-                && (lazy.owesCalls()
-                        || entry.bytes().length >= services.settings().deferredEntryBytes());
     }
 
     private void applySplit(int slot) {

@@ -54,7 +54,8 @@ public final class Groups {
     public Groups(Services services) {
         this.services = services;
         intact = new IntactSlots(services.store());
-        backupWorker = new LazyState.Worker(services.backupThread(), new CallRuns());
+        backupWorker = new LazyState.Worker(
+                services.backupThread(), new CallRuns(), services.settings().deferredEntryBytes());
         snapshots = new Snapshots(services, this);
     }
 

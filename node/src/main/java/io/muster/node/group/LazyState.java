@@ -3,6 +3,8 @@ package io.muster.node.group;
 import io.muster.replication.Entry;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -20,14 +22,18 @@ final class LazyState {
     private final GroupState state;
     private final CallRuns nodeRuns;
     private final Worker worker;
-    private final Queue<Entry> owed = new ConcurrentLinkedQueue<>();
+    private final Queue<List<Entry>> owed = new ConcurrentLinkedQueue<>();
     /** An entry counts until it has been applied, so at 0 the other thread has let go of the state. */
     private final AtomicLong owedBytes = new AtomicLong();
 
+    /** The latest entries, which the other thread has yet to be told of. Small ones are applied faster together. */
+    private List<Entry> gathered = new ArrayList<>();
+
+    private long gatheredBytes;
     private volatile Size lastSize;
 
     /** The other thread, which a node's backups share. */
-    record Worker(Executor thread, CallRuns runs) {}
+    record Worker(Executor thread, CallRuns runs, long worthWakingBytes) {}
 
     record Size(long bytes, long objects, long waiters) {
         static final Size NONE = new Size(0, 0, 0);
@@ -46,14 +52,17 @@ final class LazyState {
 
     /** The node thread may use it until it next defers an entry. */
     GroupState get() {
-        while (owesCalls()) {
+        while (owedBytes.get() > 0) {
             applyNext(nodeRuns);
+        }
+        if (!gathered.isEmpty()) {
+            nodeRuns.apply(state, takeGathered(), Replies.NONE);
         }
         return state;
     }
 
     boolean owesCalls() {
-        return owedBytes.get() > 0;
+        return !gathered.isEmpty() || owedBytes.get() > 0;
     }
 
     boolean hasRoom() {
@@ -62,7 +71,7 @@ final class LazyState {
 
     /** It may lag by the calls that are owed. */
     Size size() {
-        if (!owesCalls()) {
+        if (owedBytes.get() == 0) {
             lastSize = Size.of(state);
         }
         return lastSize;
@@ -74,14 +83,33 @@ final class LazyState {
     }
 
     void defer(Entry calls) {
-        boolean first = owedBytes.getAndAdd(calls.bytes().length) == 0;
-        owed.add(calls);
+        gathered.add(calls);
+        gatheredBytes += calls.bytes().length;
+        if (gatheredBytes >= worker.worthWakingBytes()) {
+            handOver();
+        }
+    }
+
+    /** Leaves what has gathered to the other thread, however little it is. */
+    void handOver() {
+        if (gathered.isEmpty()) {
+            return;
+        }
+        boolean first = owedBytes.getAndAdd(gatheredBytes) == 0;
+        owed.add(takeGathered());
         if (first) {
             worker.thread().execute(this::work);
         }
     }
 
-    /** An entry at a time, so that groups take turns. */
+    private List<Entry> takeGathered() {
+        List<Entry> taken = gathered;
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
+        return taken;
+    }
+
+    /** A few entries at a time, so that groups take turns. */
     private void work() {
         if (applyNext(worker.runs())) {
             worker.thread().execute(this::work);
@@ -90,12 +118,13 @@ final class LazyState {
 
     /** Returns whether more is owed. */
     private synchronized boolean applyNext(CallRuns runs) {
-        Entry entry = owed.poll();
-        if (entry == null) {
-            return owesCalls();
+        List<Entry> entries = owed.poll();
+        if (entries == null) {
+            return owedBytes.get() > 0;
         }
-        runs.apply(state, entry.body(), Replies.NONE);
+        runs.apply(state, entries, Replies.NONE);
         lastSize = Size.of(state);
-        return owedBytes.addAndGet(-entry.bytes().length) > 0;
+        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
+        return owedBytes.addAndGet(-bytes) > 0;
     }
 }

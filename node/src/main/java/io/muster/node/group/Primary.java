@@ -87,7 +87,7 @@ final class Primary {
                 && reads.getFirst().index() <= group.appliedIndex()) {
             Reads run = reads.removeFirst();
             readBytes -= run.length();
-            served += runs.run(state, run.bytes(), run.offset(), run.length(), false, services.replies());
+            served += runs.run(state, run.bytes(), run.offset(), run.length(), services.replies());
         }
         return served;
     }

@@ -125,7 +125,7 @@ class BatchTest {
         Outcome(List<byte[]> entries) {
             GroupStates states = new GroupStates(BuiltInTypes.all(), 1000);
             GroupState state = states.empty(0, Slots.COUNT);
-            entries.forEach(entry -> new CallRuns().run(state, entry, 0, entry.length, false, this));
+            entries.forEach(entry -> new CallRuns().run(state, entry, 0, entry.length, this));
             GroupState.Image image = state.freeze();
             GroupState.Restorer restorer = states.restorer();
             for (byte[] chunk = image.nextChunk(); chunk != null; chunk = image.nextChunk()) {

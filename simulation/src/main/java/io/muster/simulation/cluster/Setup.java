@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** What a simulated cluster is made of. A new one has the settings that Muster ships with, on fast hardware. */
 public final class Setup {
-    /** Two or three small calls, so that deferred entries and others alternate. */
+    /** Two or three small calls, so that some entries are handed over at once and others wait. */
     private static final long DEFERRED_ENTRY_BYTES = 128;
 
     private static final long MEMORY_BYTES = 1L << 30;
