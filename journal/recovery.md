@@ -51,3 +51,9 @@ mark, and one real loss then stopped the group for good. The first cure (commit 
 did not list the replica as a voter. But a wiped voter can get a snapshot from before its promotion, and it then vouched for a
 second wiped disk. Only the primary can tell the two apart, by the quorum round above. So it now sends the learner an
 admission, the learner clears the mark and answers once that is durable, and only then is it promoted.
+
+On starved cores, one group stayed without a primary after `force-recovery`. The command forces each replica in turn, and each
+opens an era. A story reproduced the symptom with the second force a second late: the first replica, refilled by then, spoke to
+the survivor in the second era, so the survivor discarded its copy, and the second replica waited for ever to copy from it. A forced
+replica now drops the word of a witness that has lost its data. A fetch from a later era, which could have erased the only copy
+in the same way, is ignored.

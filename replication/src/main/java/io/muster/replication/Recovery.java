@@ -66,6 +66,9 @@ final class Recovery {
             return;
         }
         Set<Integer> asked = witnesses();
+        if (forcedAt >= 0 && testimony.lost()) {
+            testimonies.remove(from); // What it once had can no longer be copied from it, and the loss is accepted.
+        }
         testimonies.merge(from, testimony, Recovery::moreUseful);
         proposed.put(from, testimony.latest());
         learnCommitted(testimony.committed());

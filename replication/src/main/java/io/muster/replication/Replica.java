@@ -140,6 +140,7 @@ public final class Replica {
 
     private static boolean mayComeBeforeRecovery(Message message) {
         return message instanceof Vote
+                || message instanceof Fetch
                 || (message instanceof Inquiry inquiry && !inquiry.forced())
                 || (message instanceof Testimony testimony && testimony.lost());
     }

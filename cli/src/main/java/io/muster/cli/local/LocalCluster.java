@@ -9,6 +9,7 @@ import io.muster.cli.Patience;
 import io.muster.cli.Survey;
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
+import io.muster.placement.ClusterHealth;
 import io.muster.server.Founding;
 import io.muster.server.Whereabouts;
 import io.muster.server.net.Address;
@@ -225,8 +226,9 @@ public final class LocalCluster implements AutoCloseable {
             return survey().tryTake().filter(reached).isPresent();
         });
         if (!inTime) {
-            throw CommandFailure.noAnswer("the cluster did not " + goal + " in time: "
-                    + view().health().problems() + "; see the logs in " + directory);
+            ClusterHealth health = view().health();
+            throw CommandFailure.noAnswer("the cluster did not " + goal + " in time: " + health.problems() + " "
+                    + health.stuckGroups() + "; see the logs in " + directory);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.cluster.PeerNetwork.oneWay;
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DiskStoriesTest extends Story {
     @Test
@@ -134,6 +137,31 @@ class DiskStoriesTest extends Story {
         resultOf(cluster.operator().forceRecovery(a, GROUP));
         world.runFor(5 * SECOND);
         assertThat(replicaOn(c).objects()).isEqualTo(1);
+    }
+
+    /** Each force opens an era, and C hears of the second from A, at some step of A's recovery, before B tells it. */
+    @ParameterizedTest
+    @MethodSource("millisAroundTheEndOfAForcedWait")
+    void d5_aLateSecondForceNeitherErasesTheOnlyCopyNorWedgesTheGroup(int millis) {
+        add(3);
+        world.runFor(SECOND);
+        c.crash();
+        Stream.of(a, b).forEach(this::wipe);
+        Stream.of(a, b, c).forEach(Machine::start);
+        world.runFor(5 * SECOND);
+
+        resultOf(cluster.operator().forceRecovery(a, GROUP));
+        world.runFor(millis * MILLISECOND);
+        Cut slow = network.hold(oneWay(b, c));
+        resultOf(cluster.operator().forceRecovery(b, GROUP));
+        world.runFor(300 * MILLISECOND);
+        slow.heal();
+
+        assertReturns(send(GET), 3);
+    }
+
+    static IntStream millisAroundTheEndOfAForcedWait() {
+        return IntStream.iterate(995, millis -> millis <= 1015, millis -> millis + 2);
     }
 
     @Test
