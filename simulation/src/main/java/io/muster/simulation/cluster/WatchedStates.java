@@ -72,6 +72,14 @@ final class WatchedStates implements GroupState.Factory {
         return OptionalLong.of(image.digest());
     }
 
+    private void reportBeginning(Envelope envelope) {
+        CallView call = envelope.call();
+        if (call.kind() == CallHeader.NAMED) {
+            history.began(
+                    call.namespace(), SimulatedClient.identity(call.client().toString(), call.sequence()));
+        }
+    }
+
     private final class Watched implements GroupState {
         private final GroupState state;
         private boolean imageOpen;
@@ -82,22 +90,19 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void apply(Envelope envelope, boolean full, Replies replies) {
-            CallView call = envelope.call();
-            if (call.kind() == CallHeader.NAMED) {
-                history.began(
-                        call.namespace(), SimulatedClient.identity(call.client().toString(), call.sequence()));
-            }
+            reportBeginning(envelope);
             long waiters = state.waiterCount();
             state.apply(envelope, full, replies);
             if (state.waiterCount() < waiters) {
                 machine.reached(Moment.RELEASE);
-            } else if (call.isSystem() && start() != Slots.DIRECTORY) {
+            } else if (envelope.call().isSystem() && start() != Slots.DIRECTORY) {
                 machine.reached(Moment.RANGE_CALL);
             }
         }
 
         @Override
         public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+            members.forEach(WatchedStates.this::reportBeginning);
             boolean merged = state.applyFold(members, full, replies);
             machine.reached(merged ? Moment.FOLD_MERGED : Moment.FOLD_REFUSED);
             return merged;
