@@ -1,7 +1,7 @@
 package io.muster.node;
 
 /**
- * Tells whether a node that found itself far behind at its start is still catching up. Its turns are long meanwhile, so
+ * Tells whether a node that found itself far behind at its start, or on getting its first replicas, is still catching up. Its turns are long meanwhile, so
  * any primary or client that it took back would be slow.
  */
 final class CatchUp {
@@ -16,7 +16,12 @@ final class CatchUp {
     private boolean fellBehind;
     private boolean stillBehind;
 
-    /** Called on every tick while the node serves. */
+    /** Whether it is too early to tell. */
+    boolean isUndecided(long now) {
+        return !fellBehind && (beganAt == 0 || now < endsAt);
+    }
+
+    /** Called on every tick while the node serves and has replicas. */
     boolean goesOn(boolean behind, long now) {
         if (beganAt == 0) {
             beganAt = now;

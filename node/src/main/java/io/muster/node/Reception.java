@@ -6,6 +6,7 @@ import io.muster.node.link.NodeClock;
 import io.muster.node.relay.Relay;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Member;
+import io.muster.replication.Position;
 import java.util.function.Supplier;
 
 /** Decides whether the node takes calls, and when it sends its clients elsewhere. */
@@ -26,6 +27,10 @@ final class Reception {
     private volatile boolean serving;
     private boolean stopping;
     private boolean sheddingClients;
+
+    /** Whether it served with other nodes before this run, so that it may have much to catch up on. */
+    private boolean restarted;
+
     private long openedAt;
     private long lastNeededAt;
 
@@ -41,7 +46,9 @@ final class Reception {
     /** Once the replicas are loaded. A cluster of one has nobody to learn the time from. */
     void open() {
         openedAt = clock.now();
-        serving = map.get().servingAddresses().size() == 1 && !groups.all().isEmpty();
+        boolean alone = map.get().servingAddresses().size() == 1;
+        serving = alone && !groups.all().isEmpty();
+        restarted = !alone && groups.all().stream().anyMatch(group -> group.appliedIndex() > Position.BIRTH.index());
     }
 
     /** Every packet brings the cluster's time. */
@@ -70,9 +77,9 @@ final class Reception {
     }
 
     void tick(long now) {
-        boolean catchingUp = serving && catchUp.goesOn(groups.isAnyFarBehind(), now);
+        boolean catchingUp = serving && !groups.all().isEmpty() && catchUp.goesOn(groups.isAnyFarBehind(), now);
         condition.setCatchingUp(catchingUp);
-        shedClients(stopping || catchingUp || isDraining(), now);
+        shedClients(stopping || catchingUp || (restarted && catchUp.isUndecided(now)) || isDraining(), now);
         if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
             serving = true;
         }

@@ -22,6 +22,14 @@ class CatchUpTest {
     }
 
     @Test
+    void itTakesHalfASecondWithPeersToKnowThatANodeIsNotBehind() {
+        assertThat(catchUp.isUndecided(900)).isTrue();
+        catchUp.goesOn(false, 1000);
+        assertThat(catchUp.isUndecided(1499)).isTrue();
+        assertThat(catchUp.isUndecided(1500)).isFalse();
+    }
+
+    @Test
     void aNodeThatNeverKeepsUpTakesItsShareInTheEnd() {
         for (long now = 1000; now < 31_000; now += 100) {
             assertThat(catchUp.goesOn(true, now)).isTrue();

@@ -71,6 +71,10 @@ final class Feed {
         return life != 0;
     }
 
+    boolean hasEntriesInFlight() {
+        return sentIndex > windowStart;
+    }
+
     boolean needsSnapshot(Log log) {
         return sentIndex < log.base().index();
     }

@@ -218,10 +218,10 @@ public final class Leader {
         }
         roundWanted = announceWanted = false;
         for (Feed feed : feeds) {
-            if (mustSend && !feed.canTakeEntries(log)) {
+            if (mustSend && !maySendEntries(feed)) {
                 sendEmpty(feed, feed.sentIndex, false);
             }
-            while (feed.canTakeEntries(log)) {
+            while (maySendEntries(feed)) {
                 List<Entry> entries = log.entriesAfter(feed.sentIndex, RaftState.MESSAGE_BYTES);
                 send(feed, log.positionAt(feed.sentIndex), entries, false);
                 feed.sentIndex += entries.size();
@@ -250,6 +250,14 @@ public final class Leader {
 
     boolean keepsUp(Feed feed) {
         return isAlive(feed) && feed.keepsUp(log, state.commit());
+    }
+
+    /** No caller waits for a catch-up, and a window of it from every group at once would hold up those who do. */
+    private boolean maySendEntries(Feed feed) {
+        return feed.canTakeEntries(log)
+                && (feed.sentIndex >= state.commit()
+                        || !feed.hasEntriesInFlight()
+                        || !state.host.isLinkBusy(feed.node));
     }
 
     private boolean isAlive(Feed feed) {

@@ -12,6 +12,11 @@ public interface ReplicaHost {
 
     void send(int node, Message message);
 
+    /** Whether much that was sent to the node has not left yet. */
+    default boolean isLinkBusy(int node) {
+        return false;
+    }
+
     /** Writes the entry in place of any at this index or later. Writes become durable in order. */
     void append(long index, Entry entry);
 

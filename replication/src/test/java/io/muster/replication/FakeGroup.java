@@ -83,6 +83,7 @@ final class FakeGroup {
         /** No write ends, and the node has not noticed yet. */
         boolean diskLags;
 
+        boolean linksBusy;
         Membership removedBy;
         boolean superseded;
         private HardState hardState = HardState.FOUNDED;
@@ -184,6 +185,11 @@ final class FakeGroup {
             ByteWriter out = new ByteWriter();
             MessageCodec.write(out, message);
             inFlight.add(new Letter(id, node, out.toArray()));
+        }
+
+        @Override
+        public boolean isLinkBusy(int node) {
+            return linksBusy;
         }
 
         @Override

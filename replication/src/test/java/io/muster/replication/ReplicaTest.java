@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.replication.FakeGroup.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +131,25 @@ class ReplicaTest {
         b.restartProcess();
         commit(a, 7);
         assertThat(a.committed()).containsExactly(7);
+    }
+
+    @Test
+    void o4_aBusyLinkSlowsACatchUpButDoesNotStopIt() {
+        c.stop();
+        byte[] large = new byte[RaftState.MESSAGE_BYTES];
+        large[0] = Entry.FIRST_COMMAND;
+        IntStream.range(0, 5).forEach(_ -> a.replica.leader().propose(large));
+        a.linksBusy = true;
+        group.run(100);
+        assertThat(a.committed()).hasSize(5);
+
+        c.diskLags = true;
+        c.restartProcess();
+        group.run(500);
+        assertThat(a.replica.log().lastIndex() - c.replica.log().lastIndex()).isEqualTo(4);
+        c.diskLags = false;
+        group.run(200);
+        assertThat(c.committed()).hasSize(5);
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.random.RandomGenerator;
 
 /** Carries out one replica's effects on the node's store and links. */
 final class GroupHost implements ReplicaHost {
+    private static final long BUSY_LINK_BYTES = 1 << 20;
+
     private final Services services;
     private final Groups groups;
     private final int id;
@@ -59,6 +61,11 @@ final class GroupHost implements ReplicaHost {
     @Override
     public void send(int node, Message message) {
         send(services.peers(), node, id, message);
+    }
+
+    @Override
+    public boolean isLinkBusy(int node) {
+        return services.peers().backlogBytes(node) >= BUSY_LINK_BYTES;
     }
 
     @Override
