@@ -21,6 +21,11 @@ public interface Disk {
     /** Deletes a file if it exists. */
     void delete(String name) throws IOException;
 
+    /** The same for a file that nothing needs, which a crash may leave cut short. It is slow, so that syncs are not. */
+    default void deleteGently(String name) throws IOException {
+        delete(name);
+    }
+
     void syncDirectory() throws IOException;
 
     long freeBytes() throws IOException;

@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * through {@code RandomAccessFile}, and syncs through {@code AsynchronousFileChannel.force}, which blocks all the same.
  */
 public final class FileDisk implements Disk, Closeable {
+    private static final long FREED_AT_ONCE_BYTES = 1 << 20;
+    private static final long FREEING_REST_FACTOR = 4;
+
     private final Path folder;
     private final FileStore volume;
     private final AsynchronousFileChannel lock;
@@ -99,6 +103,22 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void delete(String name) throws IOException {
         Files.deleteIfExists(folder.resolve(name));
+    }
+
+    /** A file system may tell the drive of freed blocks at once, which holds up every sync for 0.6 ms a MiB. */
+    @Override
+    public void deleteGently(String name) throws IOException {
+        Path path = folder.resolve(name);
+        if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
+            try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+                for (long left = file.length() - FREED_AT_ONCE_BYTES; left > 0; left -= FREED_AT_ONCE_BYTES) {
+                    long start = System.nanoTime();
+                    file.setLength(left);
+                    LockSupport.parkNanos(FREEING_REST_FACTOR * (System.nanoTime() - start));
+                }
+            }
+        }
+        delete(name);
     }
 
     @Override

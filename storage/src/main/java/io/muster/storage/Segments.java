@@ -126,7 +126,7 @@ final class Segments {
 
     void deleteInBackground(String name) {
         workers.inBackground(() -> {
-            disk.delete(name);
+            disk.deleteGently(name);
             freeSpace.look();
         });
     }

@@ -33,6 +33,19 @@ class RealFilesTest {
     }
 
     @Test
+    void deletingGentlyRemovesAFileButSparesAnotherLinkToIt() throws IOException {
+        Files.write(folder.resolve("alone"), new byte[3 << 20]);
+        Path link = Files.createLink(folder.resolve("link"), Files.write(folder.resolve("linked"), new byte[3 << 20]));
+        try (var disk = new FileDisk(folder)) {
+            disk.deleteGently("alone");
+            disk.deleteGently("linked");
+            disk.deleteGently("missing");
+            assertThat(disk.list()).containsExactly("link", "lock");
+        }
+        assertThat(link).hasSize(3 << 20);
+    }
+
+    @Test
     void theLargestEntryALargeRecordAndASnapshotComeBack() throws Exception {
         var large = new byte[40 << 20];
         new SplittableRandom(1).nextBytes(large);
