@@ -173,21 +173,11 @@ public final class Server implements PeerNetwork.Receiver {
         }
         peers.deliverTo(this);
         nodeThread.afterEachBatch(this::turn);
-        keepApart(Stream.concat(Stream.of(nodeThread), threads.stream()).toList());
         nodeThread.start();
         threads.forEach(EventThread::start);
-        return relays;
-    }
 
-    /** Nodes that were given the same cores start at different ones. */
-    private void keepApart(List<EventThread> threads) {
-        List<Integer> cores = OwnCores.ofThisProcess();
-        if (cores.size() == threads.size() && cores.size() > 1) {
-            for (int i = 0; i < threads.size(); i++) {
-                int core = cores.get((node.id() + i) % cores.size());
-                threads.get(i).execute(() -> OwnCores.keepThisThreadOn(core));
-            }
-        }
+        OwnCores.shareOut(node.id(), counts.relayThreads());
+        return relays;
     }
 
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {

@@ -9,6 +9,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ public final class EventThread implements Executor {
     private final Thread thread;
     private final ManualIoEventLoop loop;
     private final List<BooleanSupplier> turns = new ArrayList<>();
+    private final CompletableFuture<Void> running = new CompletableFuture<>();
     private @Nullable Pacer pacer;
 
     public EventThread(String name, Transport transport) {
@@ -47,9 +49,10 @@ public final class EventThread implements Executor {
         pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
     }
 
-    /** Tasks given earlier wait for this. */
+    /** Tasks given earlier wait for this. Returns once the thread runs, and so the system knows its name. */
     public void start() {
         thread.start();
+        running.join();
     }
 
     public EventLoop loop() {
@@ -79,6 +82,7 @@ public final class EventThread implements Executor {
     }
 
     private void run() {
+        running.complete(null);
         boolean again = true;
         while (!loop.isTerminated()) {
             int events = loop.run(again ? DO_NOT_WAIT : WAIT_FOR_WORK, TASK_BUDGET_NANOS);

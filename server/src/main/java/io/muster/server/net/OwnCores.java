@@ -1,66 +1,76 @@
 package io.muster.server.net;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The cores that a node was given for itself, as by {@code taskset}. Left alone, Linux lets two busy threads share one
- * of them for milliseconds while another is idle, so each such thread keeps to its own.
+ * Shares out the cores that a node was given for itself, as by {@code taskset}. Left alone, Linux lets two busy threads
+ * take turns on one of them for milliseconds while another is idle.
  */
 public final class OwnCores {
-    private static final Logger LOG = LoggerFactory.getLogger(OwnCores.class);
+    private static final Set<String> PROCESSORS = Set.of("amd64", "aarch64");
+    private static final long LOG_SLICE_NANOS = 100_000;
+
+    /** Leaves a relay three quarters of a core that it shares with one of these. */
+    private static final int HELPER_NICENESS = 5;
+
+    private static final String HELPERS = "C[12] Compiler.*|G1 (Refine|Conc).*|snapshots";
 
     private OwnCores() {}
 
-    /** None if the process may use the whole machine, which others may share, or if the JVM was told to use fewer. */
-    public static List<Integer> ofThisProcess() {
-        try (Stream<String> status = Files.lines(Path.of("/proc/self/status"))) {
-            List<Integer> online = parse(Files.readString(Path.of("/sys/devices/system/cpu/online")));
-            List<Integer> allowed = status.filter(line -> line.startsWith("Cpus_allowed_list:"))
-                    .flatMap(line -> parse(line.split(":", 2)[1]).stream())
-                    .filter(online::contains)
-                    .toList();
-            boolean own = allowed.size() < online.size()
-                    && allowed.size() == Runtime.getRuntime().availableProcessors();
-            return own ? allowed : List.of();
+    /** Call it once all threads run. Nodes that were given the same cores start at different ones. */
+    public static void shareOut(int node, int relayThreads) {
+        try {
+            List<Integer> cores = find();
+            if (relayThreads > 0 && cores.size() == relayThreads + 1) {
+                try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+                    threads.forEach(thread -> place(thread, cores, node));
+                }
+            }
         } catch (IOException notLinux) {
-            return List.of();
+            // The system places the threads.
         }
     }
 
-    /** Confines the calling thread, and any that it starts later. */
-    @SuppressWarnings("restricted") // A node runs with native access.
-    public static void keepThisThreadOn(int core) {
-        BitSet cores = new BitSet();
-        cores.set(core);
-        Linker linker = Linker.nativeLinker();
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());
-            int result = (int) linker.downcallHandle(
-                            linker.defaultLookup().findOrThrow("sched_setaffinity"),
-                            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS))
-                    .invokeExact(0, mask.byteSize(), mask);
-            if (result != 0) {
-                LOG.warn("The system refused to keep a thread on core {}", core);
-            }
-        } catch (Throwable e) {
-            LOG.warn("Cannot keep a thread on core {}: {}", core, e.toString());
+    /** None if the process may use the whole machine, which others may share, or if the JVM was told to use fewer. */
+    private static List<Integer> find() throws IOException {
+        List<Integer> online = parse(Files.readString(Path.of("/sys/devices/system/cpu/online")));
+        List<Integer> allowed = allowedTo(Path.of("/proc/self")).stream()
+                .filter(online::contains)
+                .toList();
+        boolean own = allowed.size() < online.size()
+                && allowed.size() == Runtime.getRuntime().availableProcessors();
+        return own && PROCESSORS.contains(System.getProperty("os.arch")) ? allowed : List.of();
+    }
+
+    static void place(Path thread, List<Integer> cores, int first) {
+        int id = Integer.parseInt(thread.getFileName().toString());
+        String name;
+        try {
+            name = Files.readString(thread.resolve("comm")).strip();
+        } catch (IOException ended) {
+            return;
         }
+        if (name.equals("node")) {
+            Scheduler.confine(id, cores.get(first % cores.size()));
+        } else if (name.matches("relay-[0-9]+")) {
+            int relay = Integer.parseInt(name.substring("relay-".length()));
+            Scheduler.confine(id, cores.get((first + 1 + relay) % cores.size()));
+        } else if (name.equals("log")) {
+            Scheduler.setSlice(id, LOG_SLICE_NANOS); // It wakes several times for each sync, and then hardly works.
+        } else if (name.matches(HELPERS)) {
+            Scheduler.makeNicer(id, HELPER_NICENESS);
+        }
+    }
+
+    static List<Integer> allowedTo(Path task) throws IOException {
+        return parse(
+                Files.readString(task.resolve("status")).replaceFirst("(?s).*Cpus_allowed_list:(\\s*\\S+).*", "$1"));
     }
 
     /** Reads a list such as {@code 0-3,8}. */

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class OwnCoresTest {
+    private static final Path THIS_THREAD = Path.of("/proc/thread-self");
+
     @Test
     void readsRangesAndSingleCores() {
         assertThat(OwnCores.parse("\t0-2,8,64-65\n")).containsExactly(0, 1, 2, 8, 64, 65);
@@ -18,17 +21,33 @@ class OwnCoresTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void confinesOnlyTheCallingThread() throws Exception {
-        List<Integer> before = coresOfThisThread();
-        try (var other = Executors.newSingleThreadExecutor()) {
-            other.execute(() -> OwnCores.keepThisThreadOn(before.getLast()));
-            assertThat(other.submit(OwnCoresTest::coresOfThisThread).get()).containsExactly(before.getLast());
-        }
-        assertThat(coresOfThisThread()).isEqualTo(before);
+    void confinesARelayToOneCore() throws Exception {
+        List<Integer> cores = OwnCores.allowedTo(THIS_THREAD);
+        assertThat(afterPlacing("relay-0", cores, () -> OwnCores.allowedTo(THIS_THREAD)))
+                .containsExactly(cores.get(1 % cores.size()));
+        assertThat(OwnCores.allowedTo(THIS_THREAD)).isEqualTo(cores);
     }
 
-    private static List<Integer> coresOfThisThread() throws Exception {
-        return OwnCores.parse(Files.readString(Path.of("/proc/thread-self/status"))
-                .replaceFirst("(?s).*Cpus_allowed_list:(\\s*\\S+).*", "$1"));
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void makesHelpersNicerButNotTheLogWriter() throws Exception {
+        int usual = niceness();
+        assertThat(afterPlacing("snapshots", List.of(), OwnCoresTest::niceness)).isEqualTo(Math.min(usual + 5, 19));
+        assertThat(afterPlacing("log", List.of(), OwnCoresTest::niceness)).isEqualTo(usual);
+    }
+
+    private static <T> T afterPlacing(String name, List<Integer> cores, Callable<T> look) throws Exception {
+        try (var thread =
+                Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
+            return thread.submit(() -> {
+                        OwnCores.place(THIS_THREAD.toRealPath(), cores, 0);
+                        return look.call();
+                    })
+                    .get();
+        }
+    }
+
+    private static int niceness() throws Exception {
+        return Integer.parseInt(Files.readString(THIS_THREAD.resolve("stat")).split(" ", -1)[18]);
     }
 }
