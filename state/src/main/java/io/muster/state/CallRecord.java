@@ -1,5 +1,8 @@
 package io.muster.state;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
 /**
  * A reusable copy of one call's record, on its way into or out of {@link Records}. There it is four longs, the first of
  * which is its number. It holds no pointer, since storing one in an old array costs more than the rest of a call.
@@ -7,8 +10,8 @@ package io.muster.state;
 final class CallRecord {
     static final int CELLS = 4;
 
-    /** Forms up to this are the length of a result that is packed into {@link #value}. */
-    static final int MAX_PACKED = Long.BYTES;
+    /** Forms up to this are the length of a result that is packed into the record: enough for a double or a claim. */
+    static final int MAX_PACKED = Long.BYTES + Integer.BYTES;
 
     static final int LONG = MAX_PACKED + 1;
 
@@ -19,7 +22,8 @@ final class CallRecord {
     static final int PARKED = MAX_PACKED + 3;
 
     private static final int FINGERPRINT = 1;
-    private static final int FORM_AND_SLOT = 2;
+    private static final int REST_FORM_AND_SLOT = 2;
+    private static final int SLOT_BITS = 24;
     private static final int VALUE = 3;
 
     long sequence;
@@ -28,17 +32,21 @@ final class CallRecord {
     int form;
     long value;
 
+    /** The bytes of a packed result that follow those in the value. */
+    private int rest;
+
     void readFrom(long[] cells, int at) {
         sequence = cells[at];
         fingerprint = cells[at + FINGERPRINT];
-        slot = (int) cells[at + FORM_AND_SLOT];
+        slot = (int) cells[at + REST_FORM_AND_SLOT] & ((1 << SLOT_BITS) - 1);
         set(formAt(cells, at), cells[at + VALUE]);
+        rest = (int) (cells[at + REST_FORM_AND_SLOT] >>> Integer.SIZE);
     }
 
     void writeTo(long[] cells, int at) {
         cells[at] = sequence;
         cells[at + FINGERPRINT] = fingerprint;
-        cells[at + FORM_AND_SLOT] = (long) form << Integer.SIZE | slot;
+        cells[at + REST_FORM_AND_SLOT] = (long) rest << Integer.SIZE | form << SLOT_BITS | slot;
         cells[at + VALUE] = value;
     }
 
@@ -51,6 +59,20 @@ final class CallRecord {
     void set(int newForm, long newValue) {
         form = newForm;
         value = newValue;
+        rest = 0;
+    }
+
+    /** For an image, of any form but {@link #SHARED}. */
+    void writeValue(ByteWriter out) {
+        out.signed(value);
+        if (hasRest()) {
+            out.i32(rest);
+        }
+    }
+
+    void readValue(int newForm, ByteReader in) {
+        set(newForm, in.signed());
+        rest = hasRest() ? in.i32() : 0;
     }
 
     void setResult(byte[] result, ResultPool pool) {
@@ -58,11 +80,8 @@ final class CallRecord {
             set(SHARED, pool.share(result, fingerprint));
             return;
         }
-        long packed = 0;
-        for (int i = 0; i < result.length; i++) {
-            packed |= (result[i] & 0xFFL) << (i * Byte.SIZE);
-        }
-        set(result.length, packed);
+        set(result.length, pack(result, 0));
+        rest = (int) pack(result, Long.BYTES);
     }
 
     /** Answers a copy of a call that has ended. */
@@ -77,12 +96,24 @@ final class CallRecord {
     private byte[] unpack() {
         byte[] result = new byte[form];
         for (int i = 0; i < result.length; i++) {
-            result[i] = (byte) (value >>> (i * Byte.SIZE));
+            result[i] = (byte) ((i < Long.BYTES ? value : rest) >>> (i % Long.BYTES * Byte.SIZE));
         }
         return result;
     }
 
+    private static long pack(byte[] result, int from) {
+        long packed = 0;
+        for (int i = Math.min(result.length, from + Long.BYTES) - 1; i >= from; i--) {
+            packed = packed << Byte.SIZE | (result[i] & 0xFF);
+        }
+        return packed;
+    }
+
+    private boolean hasRest() {
+        return form > Long.BYTES && form <= MAX_PACKED;
+    }
+
     private static int formAt(long[] cells, int at) {
-        return (int) (cells[at + FORM_AND_SLOT] >>> Integer.SIZE);
+        return (int) cells[at + REST_FORM_AND_SLOT] >>> SLOT_BITS;
     }
 }

@@ -173,7 +173,7 @@ final class ImageRestorer implements GroupState.Restorer {
             require(client.results.mayHold(result), "two namespaces share a result");
             record.set(form, client.results.hold(result));
         } else {
-            record.set(form, in.signed());
+            record.readValue(form, in);
         }
         parkedRecords += form == CallRecord.PARKED ? 1 : 0;
         client.addRecord(record);

@@ -146,7 +146,7 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
             if (form == CallRecord.SHARED) {
                 record.setResult(in.blob(), clients.results);
             } else {
-                record.set(form, in.signed());
+                record.readValue(form, in);
             }
             client.addRecord(record);
         }

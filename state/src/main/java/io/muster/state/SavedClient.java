@@ -54,7 +54,7 @@ final class SavedClient implements SavedItem {
         out.u8(ImageFormat.RECORD).varint(record.sequence).i64(record.fingerprint);
         out.varint(record.slot).u8(record.form);
         if (record.form != CallRecord.SHARED) {
-            out.signed(record.value);
+            record.writeValue(out);
         }
         digest = Hashes.chain(digest, Hashes.of(out.array(), from, out.size() - from));
         if (record.form == CallRecord.SHARED) {

@@ -31,6 +31,7 @@ public final class Unpacker {
     private final List<byte[]> results = new ArrayList<>();
     private final ByteWriter body = new ByteWriter();
     private final ByteWriter piece = new ByteWriter();
+    private final CallRecord record = new CallRecord();
     private int chunks;
     private int start;
     private int end;
@@ -176,7 +177,8 @@ public final class Unpacker {
                 body.blob(position == 0 ? results.getLast() : results.get(position - 1));
             }
         } else {
-            body.signed(in.signed());
+            record.readValue(form, in);
+            record.writeValue(body);
         }
         if (wanted && form != CallRecord.PARKED) {
             emit(recordSlot, recordSlot + 1);

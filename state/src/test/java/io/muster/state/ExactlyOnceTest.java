@@ -22,6 +22,20 @@ class ExactlyOnceTest {
     private final Replica group = new Replica();
 
     @Test
+    void e1_aResultOfAnyLengthComesBackWholeAlsoFromAnImage() {
+        byte[] bytes = new byte[20];
+        Arrays.fill(bytes, (byte) 0x9D);
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] value = Arrays.copyOf(bytes, length);
+            group.send(named("putter", length).call("queue", "q", "put", (Object) value));
+            CallView poll = named("poller", length).call("queue", "q", "poll");
+            assertThat(group.call(poll)).isEqualTo(value);
+            assertThat(group.call(poll)).isEqualTo(value);
+            assertThat(group.restored().call(poll)).isEqualTo(value);
+        }
+    }
+
+    @Test
     void e1_retryReturnsTheOriginalResultFromTheLogARecordOrAnImage() {
         List<CallView> calls = List.of(
                 generated(1, 1).add("c"), named("w", 1).add("c"), step("w", "s").add("c"));

@@ -49,6 +49,6 @@ class RecordsTest {
     }
 
     private static byte[] resultOf(long sequence) {
-        return ByteBuffer.allocate(12).putLong(sequence).array();
+        return ByteBuffer.allocate(CallRecord.MAX_PACKED + 1).putLong(sequence).array();
     }
 }
