@@ -171,6 +171,11 @@ public final class Node {
         return more;
     }
 
+    /** Whether the thread would do better to poll for its next input than to sleep. */
+    public boolean hasLoneCaller() {
+        return groups.hasLoneCaller();
+    }
+
     /** Any turn may bring the next tick forward. */
     public long millisUntilTick() {
         return Math.max(1, ticker.nextAt() - clock.now());

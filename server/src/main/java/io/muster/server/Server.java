@@ -170,6 +170,9 @@ public final class Server implements PeerNetwork.Receiver {
         threads.forEach(thread -> relays.add(hostRelay(thread, memory)));
         if (counts.relayOnNodeThread() || relays.isEmpty()) {
             relays.add(hostRelay(nodeThread, memory));
+        } else { // There are cores to spare.
+            nodeThread.pollWhile(node::hasLoneCaller);
+            relays.forEach(host -> host.thread().pollWhile(host.relay()::hasLoneCaller));
         }
         peers.deliverTo(this);
         nodeThread.afterEachBatch(this::turn);

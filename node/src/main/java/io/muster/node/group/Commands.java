@@ -1,5 +1,6 @@
 package io.muster.node.group;
 
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import java.util.Arrays;
@@ -29,6 +30,15 @@ final class Commands {
         byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
         System.arraycopy(envelopes, from, command, header.size(), to - from);
         return command;
+    }
+
+    /** The envelopes of a {@link #CALLS} entry. */
+    static ByteReader envelopesOf(Entry calls) {
+        ByteReader in = calls.body();
+        in.varint();
+        in.varint();
+        in.bool();
+        return in;
     }
 
     static byte[] split(int slot) {

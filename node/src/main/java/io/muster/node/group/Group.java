@@ -4,6 +4,7 @@ import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.node.link.Leadership;
 import io.muster.node.relay.CallSection;
+import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
@@ -289,6 +290,9 @@ public final class Group {
     }
 
     private void applyCalls(Entry entry) {
+        groups.loneCaller.onCall(
+                Envelopes.loneOrigin(Commands.envelopesOf(entry)),
+                services.clock().now());
         LazyState lazy = lazyState();
         if (primary != null) {
             callsServed += groups.runs.apply(lazy.get(), List.of(entry), services.replies());

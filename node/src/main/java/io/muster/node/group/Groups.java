@@ -2,6 +2,7 @@ package io.muster.node.group;
 
 import io.muster.node.link.Leadership;
 import io.muster.node.relay.CallSection;
+import io.muster.node.relay.LoneCaller;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
@@ -36,6 +37,7 @@ public final class Groups {
 
     final Snapshots snapshots;
     final CallRuns runs = new CallRuns();
+    final LoneCaller loneCaller = new LoneCaller();
     long digestsCompared;
     long digestMismatches;
 
@@ -81,6 +83,10 @@ public final class Groups {
 
     public long digestMismatches() {
         return digestMismatches;
+    }
+
+    public boolean hasLoneCaller() {
+        return loneCaller.isCalling(services.clock().now());
     }
 
     public boolean isAnyFarBehind() {

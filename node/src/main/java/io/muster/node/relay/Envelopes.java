@@ -74,6 +74,12 @@ public final class Envelopes {
         out.i32(call.length).i32(origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.offset, call.length);
     }
 
+    /** The origin of a run's only call, or {@link LoneCaller#SEVERAL}. */
+    public static int loneOrigin(ByteReader run) {
+        boolean alone = run.remaining() >= HEADER_BYTES && run.remaining() - HEADER_BYTES == run.i32();
+        return alone ? run.i32() : LoneCaller.SEVERAL;
+    }
+
     /** Its members follow. Pass the result to {@link #end(ByteWriter, int)}. */
     public static int beginFold(ByteWriter out) {
         return out.i32(0).i32(FOLD).i64(0).i64(0).size() - HEADER_BYTES;

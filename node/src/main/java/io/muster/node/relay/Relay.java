@@ -68,10 +68,12 @@ public final class Relay {
     private final List<Session> toFlush = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private final ReplyQueue replies = new ReplyQueue(this::onReply);
+    private final LoneCaller loneCaller = new LoneCaller();
     private CallMeter meter = CallMeter.NONE;
     private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
     private boolean shedding;
     private int movedAtOnce;
+    private int sessionsOpened;
     private int writesThisTurn;
     private int callsThisTurn;
     private int[] groupIds;
@@ -107,6 +109,11 @@ public final class Relay {
     /** For the stamps of a trusted connection's calls. */
     public long clusterTime() {
         return home.clusterTime();
+    }
+
+    /** Whether the thread would do better to poll for its next input than to sleep. */
+    public boolean hasLoneCaller() {
+        return loneCaller.isCalling(home.nowMillis());
     }
 
     public boolean hasPending() {
@@ -203,6 +210,7 @@ public final class Relay {
 
     void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length) {
         callsThisTurn++;
+        loneCaller.onCall(session.hasOneCall() ? session.number : LoneCaller.SEVERAL, home.nowMillis());
         byte[] refusal = chained ? Admission.chainRefusal(reader.wrap(bytes, offset, length)) : null;
         if (refusal != null) {
             session.turnBack(requestId, refusal);
@@ -214,6 +222,10 @@ public final class Relay {
         } else {
             session.turnBack(requestId, Admission.BUSY);
         }
+    }
+
+    int nextSessionNumber() {
+        return sessionsOpened++;
     }
 
     void forget(Session session) {

@@ -21,6 +21,8 @@ public final class Session {
     /** The size of the latest large result since the client last had nothing under way, or 0. */
     int largeResultBytes;
 
+    final int number;
+
     private final Relay relay;
     private final Connection connection;
     private final Function<String, @Nullable Role> authenticate;
@@ -32,6 +34,7 @@ public final class Session {
 
     Session(Relay relay, Connection connection, Function<String, @Nullable Role> authenticate, @Nullable Role role) {
         this.relay = relay;
+        number = relay.nextSessionNumber();
         this.connection = connection;
         this.authenticate = authenticate;
         this.role = role;
@@ -66,6 +69,10 @@ public final class Session {
         closed = true;
         gathered = null;
         relay.forget(this);
+    }
+
+    boolean hasOneCall() {
+        return unanswered == 1;
     }
 
     boolean isModest() {

@@ -27,11 +27,14 @@ public final class EventThread implements Executor {
     /** A stream of tasks keeps sockets and turns waiting no longer than this. */
     private static final long TASK_BUDGET_NANOS = MILLISECONDS.toNanos(20);
 
+    private static final long POLL_NANOS = MILLISECONDS.toNanos(1);
+
     private final Thread thread;
     private final ManualIoEventLoop loop;
     private final List<BooleanSupplier> turns = new ArrayList<>();
     private final CompletableFuture<Void> running = new CompletableFuture<>();
     private @Nullable Pacer pacer;
+    private BooleanSupplier worthPolling = () -> false;
 
     public EventThread(String name, Transport transport) {
         thread = new FastThreadLocalThread(Fatal.guard(this::run), name);
@@ -47,6 +50,11 @@ public final class EventThread implements Executor {
     /** Trades a tenth of a millisecond for fewer wake-ups, when there are many events. Call it before the start. */
     public void paceWhenBusy() {
         pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
+    }
+
+    /** While this holds, the thread polls for a millisecond before it sleeps. Call it before the start. */
+    public void pollWhile(BooleanSupplier condition) {
+        worthPolling = condition;
     }
 
     /** Tasks given earlier wait for this. Returns once the thread runs, and so the system knows its name. */
@@ -85,7 +93,7 @@ public final class EventThread implements Executor {
         running.complete(null);
         boolean again = true;
         while (!loop.isTerminated()) {
-            int events = loop.run(again ? DO_NOT_WAIT : WAIT_FOR_WORK, TASK_BUDGET_NANOS);
+            int events = again ? loop.run(DO_NOT_WAIT, TASK_BUDGET_NANOS) : awaitBatch();
             again = false;
             for (int i = 0; i < turns.size() && !loop.isShuttingDown(); i++) {
                 again |= turns.get(i).getAsBoolean();
@@ -94,5 +102,18 @@ public final class EventThread implements Executor {
                 pacer.rest(events);
             }
         }
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Yields, since the log's thread may need this core.
+    private int awaitBatch() {
+        if (worthPolling.getAsBoolean()) {
+            for (long began = System.nanoTime(); System.nanoTime() - began < POLL_NANOS; Thread.yield()) {
+                int events = loop.run(DO_NOT_WAIT, TASK_BUDGET_NANOS);
+                if (events > 0) {
+                    return events;
+                }
+            }
+        }
+        return loop.run(WAIT_FOR_WORK, TASK_BUDGET_NANOS);
     }
 }

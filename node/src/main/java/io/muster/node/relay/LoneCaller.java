@@ -1,0 +1,28 @@
+package io.muster.node.relay;
+
+/**
+ * Notices when all the calls come from one caller, who sends each as soon as the last is answered. Half of such a call's
+ * time goes on waking the threads that it passes, and they have nothing else to do, so they may as well stay awake.
+ */
+public final class LoneCaller {
+    /** Stands for calls that came together. */
+    public static final int SEVERAL = -1;
+
+    private static final int CALLS_IN_A_ROW = 16;
+    private static final long LONGEST_GAP_MILLIS = 2;
+
+    private int caller = SEVERAL;
+    private int inARow;
+    private long lastCallAt;
+
+    public void onCall(int from, long now) {
+        boolean goesOn = from == caller && from != SEVERAL && now - lastCallAt <= LONGEST_GAP_MILLIS;
+        inARow = goesOn ? Math.min(inARow + 1, CALLS_IN_A_ROW) : 1;
+        caller = from;
+        lastCallAt = now;
+    }
+
+    public boolean isCalling(long now) {
+        return inARow == CALLS_IN_A_ROW && now - lastCallAt <= LONGEST_GAP_MILLIS;
+    }
+}
