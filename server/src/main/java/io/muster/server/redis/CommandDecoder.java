@@ -9,7 +9,6 @@ import io.muster.protocol.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,15 +27,11 @@ final class CommandDecoder extends ByteToMessageDecoder {
     private static final int MAX_LINE_BYTES = 64 << 10;
     private static final int MAX_COMMAND_BYTES_OF_STRANGER = 16 << 10;
     private static final int WORD_OVERHEAD_BYTES = 24;
-    private static final int PIECE_BYTES = 64 << 10;
     private static final Pattern INLINE_WORD =
             Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'([^']*+)'|([^\\s\"']++))(?=\\s|$)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|(.))");
 
     private final List<byte[]> words = new ArrayList<>();
-    /** The start of a long word. Left in Netty's buffer, it would be copied again and again as that grew. */
-    private final List<byte[]> pieces = new ArrayList<>();
-
     private int maxBytes = MAX_COMMAND_BYTES_OF_STRANGER;
     private int wordsLeft;
     private int nextWordBytes = -1;
@@ -49,7 +44,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
     }
 
     long heldBytes() {
-        return (long) weight + piecesBytes() + actualReadableBytes();
+        return (long) weight + actualReadableBytes();
     }
 
     @Override
@@ -111,28 +106,16 @@ final class CommandDecoder extends ByteToMessageDecoder {
             nextWordBytes =
                     length(line, Math.min(Command.MAX_WORD_BYTES, maxBytes - weight - WORD_OVERHEAD_BYTES), "bulk");
         }
-        while (nextWordBytes - piecesBytes() > PIECE_BYTES && in.readableBytes() >= PIECE_BYTES) {
-            pieces.add(new byte[PIECE_BYTES]);
-            in.readBytes(pieces.getLast());
-        }
-        int rest = nextWordBytes - piecesBytes();
-        if (in.readableBytes() < rest + 2) {
+        if (in.readableBytes() < nextWordBytes + 2) {
             return false;
         }
-        ByteBuffer joined = ByteBuffer.allocate(nextWordBytes);
-        pieces.forEach(joined::put);
-        pieces.clear();
-        byte[] word = joined.array();
-        if (in.readBytes(word, joined.position(), rest).readByte() != '\r' || in.readByte() != '\n') {
+        byte[] word = new byte[nextWordBytes];
+        if (in.readBytes(word).readByte() != '\r' || in.readByte() != '\n') {
             throw error("a bulk string is longer than it said");
         }
         add(word);
         nextWordBytes = -1;
         return true;
-    }
-
-    private int piecesBytes() {
-        return pieces.size() * PIECE_BYTES;
     }
 
     private void split(String line) {
