@@ -20,6 +20,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>python/examples/*.py</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -99,14 +99,7 @@ class UnrulyClientsIT {
 
     @Test
     void o2_theLargestCallGetsThroughBesideHalfSentOnes() throws IOException {
-        for (int i = 0; i < 8; i++) {
-            greeted()
-                    .getOutputStream()
-                    .write(new ByteWriter()
-                            .i32(Limits.MAX_FRAME_BYTES)
-                            .u8(Frames.CALL)
-                            .toArray());
-        }
+        beginLargestFrames(8);
         byte[] value = new byte[16 << 20];
         new Random(1).nextBytes(value);
         bystander.call("value", "large", "set", (Object) value);
@@ -116,14 +109,7 @@ class UnrulyClientsIT {
 
     @Test
     void halfSentFramesNeitherFillTheHeapNorHoldUpOrdinaryCalls() throws IOException {
-        for (int i = 0; i < 100; i++) {
-            greeted()
-                    .getOutputStream()
-                    .write(new ByteWriter()
-                            .i32(Limits.MAX_FRAME_BYTES)
-                            .u8(Frames.CALL)
-                            .toArray());
-        }
+        beginLargestFrames(100);
         bystander.call("value", "histogram", "set", (Object) new byte[256 << 10]);
         Socket stillQueued = sockets.get(50);
         stillQueued.setSoTimeout(1);
@@ -235,6 +221,14 @@ class UnrulyClientsIT {
         reply.varint(); // The request id.
         reply.varint(); // The cluster time.
         return reply.raw(reply.remaining());
+    }
+
+    private void beginLargestFrames(int connections) throws IOException {
+        byte[] start =
+                new ByteWriter().i32(Limits.MAX_FRAME_BYTES).u8(Frames.CALL).toArray();
+        for (int i = 0; i < connections; i++) {
+            greeted().getOutputStream().write(start);
+        }
     }
 
     private Socket connect() throws IOException {

@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import java.util.Map;
+import java.util.function.Function;
 
 /** Turns decoded results into what methods return. */
 final class Results {
@@ -13,6 +14,17 @@ final class Results {
 
     static Object anything(Object result) {
         return result;
+    }
+
+    /** For a key's value, whose kind only the caller knows. Null passes. */
+    static <T> Function<Object, T> as(Class<T> kind, String key) {
+        return result -> {
+            if (result != null && !kind.isInstance(result)) {
+                throw new ClassCastException("the key '" + key + "' holds "
+                        + result.getClass().getTypeName() + ", not " + kind.getTypeName());
+            }
+            return kind.cast(result);
+        };
     }
 
     @SuppressWarnings("unchecked") // Decoded maps always have text keys.

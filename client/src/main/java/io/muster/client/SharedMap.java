@@ -48,7 +48,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<long @Nullable []> getLongsAsync(String key) {
-        return read(long[].class::cast, "get", key);
+        return read(Results.as(long[].class, key), "get", key);
     }
 
     /** Returns the key's vector of doubles, or null. */
@@ -57,7 +57,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<double @Nullable []> getDoublesAsync(String key) {
-        return read(double[].class::cast, "get", key);
+        return read(Results.as(double[].class, key), "get", key);
     }
 
     /** Stores the value and returns the one that was there, or null. */

@@ -85,7 +85,9 @@ public final class Values {
         } else if (value instanceof Map<?, ?> map) {
             writeMap(out, map, depth);
         } else {
-            throw new IllegalArgumentException("a " + value.getClass().getName() + " cannot be sent as a value");
+            throw new IllegalArgumentException(
+                    value.getClass().getTypeName()
+                            + " cannot be sent as a value: use a number, a boolean, String, byte[], long[], double[], List or Map");
         }
     }
 

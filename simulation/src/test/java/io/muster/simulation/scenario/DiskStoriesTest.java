@@ -125,12 +125,7 @@ class DiskStoriesTest extends Story {
 
     @Test
     void d5_forcingAnEmptyReplicaFirstDoesNotEraseTheOnlyCopy() {
-        add(3);
-        world.runFor(SECOND);
-        c.crash();
-        Stream.of(a, b).forEach(this::wipe);
-        Stream.of(a, b, c).forEach(Machine::start);
-        world.runFor(5 * SECOND);
+        leaveTheOnlyCopyOnC();
         long healsAt = world.now() + 500 * MILLISECOND;
         network.drop(packet -> packet.from().equals(a) && packet.to().equals(c) && world.now() < healsAt);
 
@@ -143,12 +138,7 @@ class DiskStoriesTest extends Story {
     @ParameterizedTest
     @MethodSource("millisAroundTheEndOfAForcedWait")
     void d5_aLateSecondForceNeitherErasesTheOnlyCopyNorWedgesTheGroup(int millis) {
-        add(3);
-        world.runFor(SECOND);
-        c.crash();
-        Stream.of(a, b).forEach(this::wipe);
-        Stream.of(a, b, c).forEach(Machine::start);
-        world.runFor(5 * SECOND);
+        leaveTheOnlyCopyOnC();
 
         resultOf(cluster.operator().forceRecovery(a, GROUP));
         world.runFor(millis * MILLISECOND);
@@ -158,6 +148,15 @@ class DiskStoriesTest extends Story {
         slow.heal();
 
         assertReturns(send(GET), 3);
+    }
+
+    private void leaveTheOnlyCopyOnC() {
+        add(3);
+        world.runFor(SECOND);
+        c.crash();
+        Stream.of(a, b).forEach(this::wipe);
+        Stream.of(a, b, c).forEach(Machine::start);
+        world.runFor(5 * SECOND);
     }
 
     static IntStream millisAroundTheEndOfAForcedWait() {
