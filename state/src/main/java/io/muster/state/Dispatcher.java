@@ -95,8 +95,7 @@ final class Dispatcher {
     }
 
     private @Nullable StoredObject find(Namespace space, long key, CallView call, ObjectType wanted) {
-        StoredObject object = space.objects.find(
-                key, call.bytes(), call.name().offset(), call.name().length());
+        StoredObject object = space.objectOf(call, key);
         if (object == null) {
             return null;
         }

@@ -33,6 +33,7 @@ final class Group implements GroupState {
     private final Dispatcher dispatcher;
     private final OwnCalls ownCalls;
     private final Gate gate;
+    private final KnownCalls known;
     private final HotSampler sampler = new HotSampler();
     private final CallRecord record = new CallRecord();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -46,6 +47,7 @@ final class Group implements GroupState {
         this.gate = gate;
         clocks = namespaces.clocks;
         host = new ObjectHost(clocks, namespaces.images);
+        known = new KnownCalls(namespaces);
         ownCalls = new OwnCalls(types, namespaces, host);
         dispatcher = new Dispatcher(types, namespaces.images, host, sampler, ownCalls);
     }
@@ -82,14 +84,23 @@ final class Group implements GroupState {
             if (areAllNew(space, members)
                     && dispatcher.apply(space, total.call(), total.objectKey(), full, replies)
                     && Status.of(host.result()[0]) == Status.OK) {
-                for (Envelope member : members) {
-                    finish(space, space.clients.heardFrom(member), member, replies);
-                }
+                recordMembers(space, members, replies);
                 return true;
             }
         }
         members.forEach(member -> member.answer(UNFOLD, replies));
         return false;
+    }
+
+    private void recordMembers(Namespace space, List<Envelope> members, Replies replies) {
+        Envelope total = members.getFirst();
+        StoredObject map = Objects.requireNonNull(space.objectOf(total.call(), total.objectKey()));
+        for (Envelope member : members) {
+            finish(space, space.clients.heardFrom(member), member, replies);
+        }
+        for (int uncounted = members.size() - 1; uncounted > 0; uncounted--) {
+            sampler.count(space.generation, map);
+        }
     }
 
     /** Whether each member would run if they came one by one, in any order. */
@@ -99,7 +110,7 @@ final class Group implements GroupState {
             Envelope member = members.get(i);
             if (!member.isRecordedWith(total)
                     || isStampedFarAhead(member.call())
-                    || isKnown(space.clients.find(member), member.call())) {
+                    || known.include(space.clients.find(member), member.call())) {
                 return false;
             }
             for (int earlier = 0; earlier < i; earlier++) {
@@ -147,7 +158,7 @@ final class Group implements GroupState {
             return true;
         }
         Namespace space = namespaces.find(call.namespace());
-        return answerKnown(space == null ? null : space.clients.find(envelope), envelope, replies);
+        return known.answer(space == null ? null : space.clients.find(envelope), envelope, replies);
     }
 
     private RangeMethods rangeMethods(Envelope envelope) {
@@ -185,11 +196,11 @@ final class Group implements GroupState {
         Namespace space = namespaces.change(call.namespace());
         Clients clients = space.clients;
         Client client = clients.find(envelope);
-        if (answerKnown(client, envelope, replies)) {
+        if (known.answer(client, envelope, replies)) {
             return;
         }
         if (isStampedFarAhead(call)) {
-            envelope.answer(Status.EXPIRED.result(describe(call) + " is stamped over a day ahead"), replies);
+            envelope.answer(Status.EXPIRED.result(KnownCalls.describe(call) + " is stamped over a day ahead"), replies);
             return;
         }
         if (host.budget.isSpent()) {
@@ -212,53 +223,6 @@ final class Group implements GroupState {
             host.complete(Status.FULL.result(why));
         }
         finish(space, client == null ? clients.create(call) : client, envelope, replies);
-    }
-
-    /** Answers a call that has run before, or might have. It changes nothing that is replicated. */
-    private boolean answerKnown(@Nullable Client client, Envelope envelope, Replies replies) {
-        CallView call = envelope.call();
-        if (!isKnown(client, call)) {
-            return false;
-        }
-        if (client != null && client.findRecord(call.sequence(), record)) {
-            answerCopy(client, envelope, replies);
-        } else if (client != null && call.sequence() < client.floor()) {
-            Status status = client.isGenerated() ? Status.EXPIRED : Status.SUPERSEDED;
-            envelope.answer(status.result(describe(call) + " is below its floor of " + client.floor()), replies);
-        } else {
-            envelope.answer(Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran"), replies);
-        }
-        return true;
-    }
-
-    private boolean isKnown(@Nullable Client client, CallView call) {
-        return (client != null && (call.sequence() < client.floor() || client.findRecord(call.sequence(), record)))
-                || (call.kind() == CallHeader.GENERATED && call.stamp() < clocks.horizon);
-    }
-
-    /** Answers with the record that was just found, or leaves the copy's address with the wait. */
-    private void answerCopy(Client client, Envelope copy, Replies replies) {
-        boolean parked = record.form == CallRecord.PARKED;
-        Waiter waiter = parked ? findWaiter(copy, record.value) : null;
-        if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
-            copy.answer(Status.CONFLICT.result(describe(copy.call()) + " was already a different call"), replies);
-        } else if (waiter != null) {
-            waiter.attach(copy.origin(), copy.tag(), replies);
-        } else {
-            record.answer(copy, client.results, replies);
-        }
-    }
-
-    private @Nullable Waiter findWaiter(Envelope envelope, long number) {
-        CallView call = envelope.call();
-        StoredObject object = Objects.requireNonNull(namespaces.find(call.namespace()))
-                .objects
-                .find(
-                        envelope.objectKey(),
-                        call.bytes(),
-                        call.name().offset(),
-                        call.name().length());
-        return object == null || object.waits == null ? null : object.waits.find(number);
     }
 
     /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */
@@ -296,14 +260,6 @@ final class Group implements GroupState {
         } else {
             envelope.answer(host.result(), replies);
         }
-    }
-
-    private static String describe(CallView call) {
-        return switch (call.kind()) {
-            case CallHeader.STEP -> "step '" + call.step() + "' of client '" + call.client() + "'";
-            case CallHeader.NAMED -> "call " + call.sequence() + " of client '" + call.client() + "'";
-            default -> "this client's call " + call.sequence();
-        };
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.muster.state;
 
+import io.muster.protocol.CallView;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** All that a group holds for one generation of a namespace. Nothing else points in, so a drop is one removal. */
 final class Namespace {
@@ -21,6 +23,11 @@ final class Namespace {
     Namespace(long generation, Clocks clocks, Images images) {
         this.generation = generation;
         clients = new Clients(generation, clocks, images);
+    }
+
+    @Nullable
+    StoredObject objectOf(CallView call, long key) {
+        return objects.find(key, call.bytes(), call.name().offset(), call.name().length());
     }
 
     boolean isEmpty() {

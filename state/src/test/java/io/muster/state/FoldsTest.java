@@ -47,6 +47,13 @@ class FoldsTest {
     }
 
     @Test
+    void everyMemberCountsTowardTheBusiestObjects() {
+        group.send(merge(named("first", 1), 1));
+        fold(named("a", 1), named("b", 1), named("c", 1));
+        assertThat(group.state.takeHottest()).containsExactly(new HotObject(0, "map", MAP, 3));
+    }
+
+    @Test
     void e1_aMemberThatHasRunOrMightHaveRefusesTheFold() {
         group.send(merge(named("b", 5).floor(3), 1));
         group.send(generated(1, 1).add("c"));
