@@ -9,8 +9,8 @@ runs differ by 20%.
 The plan was a few shards on each node, each with its own log and links. But a call costs a relay 15-20 µs and the
 replica 0.4-2 µs, so the sockets need every core and the state needs one. We built one node thread and a relay on each
 other core. That gives one sync and one packet for each peer in a turn, where four shards would give four of each, a
-quarter as full. Shards were not built. The node thread is 35-40% busy on `hot` and 55-60% on `round`, so it is not yet
-the limit on four cores. It would be on sixteen.
+quarter as full. Shards were not built. The node thread is about half busy on `hot` and on `round`, once [backups apply
+elsewhere](chains.md), so it is not yet the limit on four cores. It would be on sixteen.
 
 ## Cache misses in the state
 
@@ -55,18 +55,55 @@ then applies for callers, and applies as a backup last, in entries of 16 KiB.
 
 The load process moved from G1 to the parallel collector in the same step, so the gain is that of both.
 
+## Writing replies
+
+These and the later figures are single runs of 3 s with builds on the four spare cores. With 6,000 connections taking turns,
+each of the dozen objects that a Netty channel passes a write through is cold: they took a sixth of a relay's time. Replies
+now wait in the batch that brought them, and go to the socket's descriptor directly unless the channel has a queue or TLS.
+`hot` went from 479,000 to 555,000 calls a second, and a relay's own code from about 30% of its time to 20%.
+
+| Also tried on `hot` | Thousand calls/s |
+|---|---|
+| Three relays: **kept** | 579 |
+| Four relays | 535 |
+| The node thread naps for 0.5 ms while its relays are behind, to share its syncs among more calls | 442 |
+| Both | 457 |
+| Busy client threads nap for 0.4 ms instead of 0.1 | 368, against 472 in that sitting |
+
+These were flags in a scratch build. We had expected fewer syncs to free half a core for a fourth relay. They freed a tenth,
+and left the relays waiting.
+
+After a reply that took over 40 ms, Linux leaves its interactive mode and answers the next call with a bare acknowledgement.
+One `setsockopt` after such a reply cut the packets of a round from 34,800 to 28,300, and the relays' time by 12%. The round's
+length did not change here; it should matter more where packets are dear.
+
+## A lone caller
+
+One call wakes eight threads in a row, each from a halted virtual core. The sync takes 0.25 ms of the total.
+
+| `solo`, p50 | ms | Nodes' CPU for a call |
+|---|---|---|
+| Threads sleep at once | 0.78 | 1.1 ms |
+| The client is hosted on the node thread | 0.68 | 0.9 ms |
+| Every thread polls for 0.7 ms before it sleeps | 0.52 | 2.6 ms |
+| They poll only for a lone caller: **kept** | 0.45, 0.47 | 2.2, 2.4 ms |
+| etcd, beside these | 1.24, 1.12, 0.94 | 3.5, 3.1, 2.7 ms |
+
+Polling after every batch would fill all four cores from a few thousand calls a second. So it starts only after 16 calls in a
+row from one caller, each within 2 ms of the last, and ends with the first call from another. The price is twice the CPU for
+such a caller, which is still less than etcd's.
+
 ## What is left
 
-On `hot` the three relays are 85% busy, and about two thirds of that is the kernel's send. On `round` nothing is
-saturated: the relays are 60% busy, the node thread 65% and the load 47%, because every round ends with a drain and
-starts from idle. The node thread's profile is flat: a quarter is its links, a fifth prefetching, and a tenth merging.
-On 16 connections the node thread is the limit, at 80-90%.
-
-Next ideas, most promising first:
-
-- Fewer packets for each round. A call that merges, waits and returns the total would take a round from five round
-  trips to three.
-- Records in one array for each group, in order of arrival, with a small index. A call would then touch one cold line
-  where it touches five, on all three replicas.
-- A client whose state for one connection is a few objects. It is about 25, each cold when 6,000 take turns.
-- For one caller, nine threads are woken in a row. Hosting a quiet node's clients on the node thread would save two.
+- **`hot` and `spread` against echo.** The relays are 95% busy at 15 µs a call, and four fifths of that is the kernel. Echo
+  spends 13 µs and has twelve cores for it, where we have nine: the fourth of each node orders, logs and applies. Echo also
+  writes to a socket just after reading it, while it is in the cache, and we write a commit later. Nine cores at 13 µs would
+  be 0.75 of echo, so the target of 0.7 leaves almost nothing for a relay's own work. Next: read from the descriptor directly
+  too, which is 6% of a relay, and batch the sends through io_uring for the clients' sockets alone.
+- **Shared connections.** The primary's node thread is 85% busy: 35 points applying, 20 writing entries to two backups, 9
+  reading. Twice Aeron needs half of that. Next: move the links to peers onto a relay's idle core, and shrink a call's 75 bytes
+  by naming its client once in each run.
+- **The barrier.** The first of 6,000 parked parties is released after 2.5 ms, half after 9, and the last after 13 to 23. The
+  state takes 0.6 ms of it. The rest is 667 writes on each relay, at about 20 µs each where a warm one takes 10: the sockets have
+  been idle, and most writes wake a thread. When parties arrive again at once, a round takes 17 ms, of which a relay works for
+  8; the last tenth of the parties takes a third of it. Next: let the idle node thread write a share of a large release.
