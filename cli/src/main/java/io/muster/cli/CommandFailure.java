@@ -6,6 +6,7 @@ import io.muster.protocol.Status;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.util.Locale;
@@ -53,7 +54,7 @@ public final class CommandFailure extends RuntimeException {
                 : noAnswer(String.valueOf(failure.getMessage()));
     }
 
-    /** These exceptions' messages hold only a path. */
+    /** Several of these exceptions' messages hold only a path. */
     static CommandFailure of(IOException failure) {
         return refused(
                 switch (failure) {
@@ -61,6 +62,7 @@ public final class CommandFailure extends RuntimeException {
                     case FileAlreadyExistsException _ -> failure.getMessage() + " already exists";
                     case NotDirectoryException _ -> failure.getMessage() + " is not a folder";
                     case AccessDeniedException _ -> failure.getMessage() + ": permission denied";
+                    case FileSystemException other when other.getReason() != null -> String.valueOf(other.getMessage());
                     default -> failure.toString();
                 });
     }

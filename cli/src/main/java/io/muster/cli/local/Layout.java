@@ -1,5 +1,6 @@
 package io.muster.cli.local;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.muster.cli.CommandFailure;
 import io.muster.cli.Json;
 import io.muster.server.net.Address;
@@ -38,7 +39,11 @@ record Layout(String clusterId, int port, int nodes, List<String> cpus, List<Str
             throw CommandFailure.refused(
                     "there is no cluster in " + directory + ": create one with `muster local start`");
         }
-        return Json.read(directory.resolve(FILE), Layout.class);
+        try {
+            return Json.read(directory.resolve(FILE), Layout.class);
+        } catch (JsonProcessingException e) {
+            throw CommandFailure.refused(directory.resolve(FILE) + " is damaged: " + e.getOriginalMessage());
+        }
     }
 
     void writeTo(Path directory) throws IOException {
