@@ -34,10 +34,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Replies go straight to their socket until it is full, then through the channel's queue, and then straight again. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RepliesTest {
-    private static final int BURSTS = 3;
+    private static final int BURSTS = 4;
 
     /** Together far more than the system buffers for one connection. */
-    private static final int CALLS_IN_A_BURST = 3000;
+    private static final int CALLS_IN_A_BURST = 2000;
 
     static Stream<Transport> transports() {
         return Stream.of(Transport.best(), Transport.nio());
@@ -81,9 +81,12 @@ class RepliesTest {
         assertThat(receive(socket).u8()).isEqualTo(Frames.WELCOME);
 
         for (int burst = 0; burst < BURSTS; burst++) {
+            // Lone replies go straight, so the socket takes part of one. Others pile up behind the channel's queue.
+            boolean oneByOne = burst == 0;
             FutureTask<?> sending = new FutureTask<>(() -> {
                 for (int id = 0; id < CALLS_IN_A_BURST; id++) {
                     send(socket, new ByteWriter().u8(Frames.CALL).varint(id).raw(call(id)));
+                    node.callsEchoed.acquire(oneByOne ? 1 : 0);
                 }
                 return null;
             });
