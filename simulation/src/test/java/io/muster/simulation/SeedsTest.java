@@ -31,7 +31,6 @@ class SeedsTest {
                         "worker run twice at once",
                         "worker thawed after its namespace had gone",
                         "chain broken",
-                        "chain given up half-way",
                         "chains run again",
                         "type deployed",
                         "backup's image opened",

@@ -90,8 +90,10 @@ final class RandomChains implements Workload {
     /** It takes all its numbers, even if it breaks. */
     private Chain draw() {
         long limit = dice.chance(0.02) ? CallHeader.NO_WAIT_LIMIT : dice.spread(1, 500) - 1;
+        boolean lengthy = dice.chance(0.1); // Its node sends the first replies before it has ended.
         List<Request> calls = Stream.generate(requests::next)
-                .limit(dice.between(1, 5))
+                .filter(request -> !lengthy || !request.isWait())
+                .limit(lengthy ? 30 : dice.between(1, 5))
                 .map(request -> request.isWait() ? request.withWaitLimit(limit) : request)
                 .toList();
         List<String> identities = LongStream.range(nextNumber, nextNumber + calls.size())
