@@ -3,7 +3,7 @@ package io.muster.node;
 import io.muster.node.group.Condition;
 import io.muster.node.group.Groups;
 import io.muster.node.link.NodeClock;
-import io.muster.node.relay.Relay;
+import io.muster.node.relay.Sessions;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Member;
 import io.muster.replication.Position;
@@ -89,11 +89,11 @@ final class Reception {
     private void shedClients(boolean wanted, long now) {
         if (wanted != sheddingClients) {
             sheddingClients = wanted;
-            relays.tellAll(wanted ? Relay::beginShedding : Relay::endShedding);
+            relays.tellSessions(wanted ? Sessions::beginShedding : Sessions::endShedding);
         }
         boolean moving = relays.haveClientsToMove();
         if (moving) {
-            relays.tellAll(Relay::moveSomeOn);
+            relays.tellSessions(Sessions::moveSomeOn);
         }
         if (!stopping || moving || groups.hasGroupToHandOver()) {
             lastNeededAt = now;

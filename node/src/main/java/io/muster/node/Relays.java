@@ -4,6 +4,7 @@ import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.Relay;
+import io.muster.node.relay.Sessions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -40,8 +41,12 @@ final class Relays {
         all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
     }
 
+    void tellSessions(Consumer<Sessions> news) {
+        tellAll(relay -> news.accept(relay.sessions()));
+    }
+
     boolean haveClientsToMove() {
-        return all.stream().anyMatch(hosted -> hosted.relay().hasClientsToMove());
+        return all.stream().anyMatch(hosted -> hosted.relay().sessions().hasClientsToMove());
     }
 
     /**

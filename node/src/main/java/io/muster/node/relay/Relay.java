@@ -1,7 +1,6 @@
 package io.muster.node.relay;
 
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
@@ -11,16 +10,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -43,39 +34,24 @@ public final class Relay {
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int LARGE_BYTES = 16 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
-    /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
-    private static final int WRITES_PER_TURN = 64;
-
-    private static final int MOST_TURNS_TO_ANSWER = 16;
-
     private static final int HELD_BYTES = 256;
     /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain (O1). */
     private static final int SCANNED_PER_MILLI = 500;
 
-    private static final int MOVE_STEPS = 200;
-    private static final int SPARE_BUFFERS = 16;
-
     final Home home;
     final RandomGenerator random;
     final ByteReader reader = new ByteReader(new byte[0]);
+    final Sessions sessions = new Sessions();
+    final Writes writes = new Writes();
 
     private final int origin;
     private final Admission admission;
     private final PendingCalls pending;
     private final CallBatches batches;
     private final CallView view = new CallView();
-    private final Set<Session> sessions = new LinkedHashSet<>();
-    private final List<Session> toFlush = new ArrayList<>();
-    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private final ReplyQueue replies = new ReplyQueue(this::onReply);
     private final LoneCaller loneCaller = new LoneCaller();
     private CallMeter meter = CallMeter.NONE;
-    private final Queue<Session> toMove = new ConcurrentLinkedQueue<>();
-    private boolean shedding;
-    private int movedAtOnce;
-    private int sessionsOpened;
-    private int writesThisTurn;
-    private int callsThisTurn;
     private int[] groupIds;
     private long nextScanAt;
 
@@ -102,6 +78,10 @@ public final class Relay {
         return new Session(this, connection, _ -> role, role);
     }
 
+    public Sessions sessions() {
+        return sessions;
+    }
+
     public void meterWith(CallMeter newMeter) {
         meter = newMeter;
     }
@@ -125,11 +105,8 @@ public final class Relay {
      * replies are left for another turn.
      */
     public boolean turn() {
-        // A relay that has fallen behind must not spend its turns on reading and scanning, or it would never catch up.
-        int writes = Math.max(WRITES_PER_TURN, Math.max(callsThisTurn, pending.size() / MOST_TURNS_TO_ANSWER));
-        callsThisTurn = 0;
-        writesThisTurn = 0;
-        while (!replies.isEmpty() && writesThisTurn + toFlush.size() < writes) {
+        writes.beginTurn(pending.size());
+        while (!replies.isEmpty() && writes.hasRoom()) {
             replies.takeSome();
         }
         long now = home.nowMillis();
@@ -138,10 +115,7 @@ public final class Relay {
             scan(now);
         }
         forwardGathered();
-        for (int i = 0; i < toFlush.size(); i++) {
-            toFlush.get(i).flush();
-        }
-        toFlush.clear();
+        writes.endTurn();
         return !replies.isEmpty();
     }
 
@@ -173,43 +147,14 @@ public final class Relay {
     public void moveOnFrom(int group, long olderThanMillis) {
         long before = home.nowMillis() - olderThanMillis;
         pending.forEach(call -> {
-            if (call.group == group && call.receivedAt <= before && sessions.contains(call.session)) {
-                Objects.requireNonNull(call.session).tellToMoveOn();
+            if (call.group == group && call.receivedAt <= before) {
+                sessions.tellToMoveOn(Objects.requireNonNull(call.session));
             }
         });
     }
 
-    /** New clients are sent elsewhere at once, and the others by {@link #moveSomeOn}. */
-    public void beginShedding() {
-        shedding = true;
-        toMove.clear();
-        toMove.addAll(sessions);
-        movedAtOnce = Math.ceilDiv(sessions.size(), MOVE_STEPS);
-    }
-
-    public void endShedding() {
-        shedding = false;
-        toMove.clear();
-    }
-
-    /** A few at a time, since thousands of handshakes at once would hold up every call on the other nodes. */
-    public void moveSomeOn() {
-        for (int i = 0; i < movedAtOnce && !toMove.isEmpty(); i++) {
-            toMove.remove().tellToMoveOn();
-        }
-    }
-
-    /** Any thread may ask. */
-    public boolean hasClientsToMove() {
-        return !toMove.isEmpty();
-    }
-
-    boolean turnsAwayNewClients() {
-        return shedding || !home.isServing();
-    }
-
     void onCall(Session session, long requestId, boolean chained, byte[] bytes, int offset, int length) {
-        callsThisTurn++;
+        writes.countCall();
         loneCaller.onCall(session.hasOneCall() ? session.number : LoneCaller.SEVERAL, home.nowMillis());
         byte[] refusal = chained ? Admission.chainRefusal(reader.wrap(bytes, offset, length)) : null;
         if (refusal != null) {
@@ -221,33 +166,6 @@ public final class Relay {
             beginNext(call, session);
         } else {
             session.turnBack(requestId, Admission.BUSY);
-        }
-    }
-
-    int nextSessionNumber() {
-        return sessionsOpened++;
-    }
-
-    void forget(Session session) {
-        sessions.remove(session);
-    }
-
-    void countWrite() {
-        writesThisTurn++;
-    }
-
-    void flushAtEndOfTurn(Session session) {
-        toFlush.add(session);
-    }
-
-    ByteWriter borrowBuffer() {
-        return spareBuffers.isEmpty() ? new ByteWriter() : spareBuffers.pop();
-    }
-
-    void returnBuffer(ByteWriter buffer) {
-        if (spareBuffers.size() < SPARE_BUFFERS) {
-            buffer.clear();
-            spareBuffers.push(buffer);
         }
     }
 
@@ -298,8 +216,8 @@ public final class Relay {
         }
         if (refusal != null) {
             answer(call, session, refusal, 0, refusal.length);
-            if (!home.isServing() && call.slot >= 0 && sessions.contains(session)) {
-                session.tellToMoveOn();
+            if (!home.isServing() && call.slot >= 0) {
+                sessions.tellToMoveOn(session);
             }
             return;
         }

@@ -34,7 +34,7 @@ public final class Session {
 
     Session(Relay relay, Connection connection, Function<String, @Nullable Role> authenticate, @Nullable Role role) {
         this.relay = relay;
-        number = relay.nextSessionNumber();
+        number = relay.sessions.nextNumber();
         this.connection = connection;
         this.authenticate = authenticate;
         this.role = role;
@@ -68,7 +68,7 @@ public final class Session {
     public void closed() {
         closed = true;
         gathered = null;
-        relay.forget(this);
+        relay.sessions.remove(this);
     }
 
     boolean hasOneCall() {
@@ -127,7 +127,7 @@ public final class Session {
     }
 
     private ByteWriter buffer() {
-        return gathered == null ? relay.borrowBuffer() : gathered;
+        return gathered == null ? relay.writes.borrowBuffer() : gathered;
     }
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
@@ -136,7 +136,7 @@ public final class Session {
             write(out);
         } else if (gathered == null) {
             gathered = out;
-            relay.flushAtEndOfTurn(this);
+            relay.writes.flushAtEndOfTurn(this);
         }
     }
 
@@ -144,9 +144,9 @@ public final class Session {
         gathered = null;
         if (!closed) {
             connection.send(out.array(), out.size());
-            relay.countWrite();
+            relay.writes.countWrite();
         }
-        relay.returnBuffer(out);
+        relay.writes.returnBuffer(out);
     }
 
     void flush() {
@@ -178,7 +178,7 @@ public final class Session {
             // In one write, or a client that is only trying this node could move here before it hears the rest.
             ByteWriter out = new ByteWriter();
             writeFrame(out, Frames.WELCOME, this::writeWelcome);
-            toldToMove = relay.turnsAwayNewClients();
+            toldToMove = relay.sessions.isShedding() || !relay.home.isServing();
             if (toldToMove) {
                 writeFrame(out, Frames.MOVE_ON, _ -> {});
             }
@@ -206,10 +206,10 @@ public final class Session {
     }
 
     private void sendFrame(int type, Consumer<ByteWriter> body) {
-        ByteWriter out = relay.borrowBuffer();
+        ByteWriter out = relay.writes.borrowBuffer();
         writeFrame(out, type, body);
         connection.send(out.array(), out.size());
-        relay.returnBuffer(out);
+        relay.writes.returnBuffer(out);
     }
 
     private static void writeFrame(ByteWriter out, int type, Consumer<ByteWriter> body) {

@@ -1,0 +1,61 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** A relay's writes to its clients: how many a turn may make, those that wait for its end, and their buffers. */
+final class Writes {
+    /** Reading between runs of writes keeps the groups fed, where one long run would make all the clients move as a wave. */
+    private static final int WRITES_PER_TURN = 64;
+
+    private static final int MOST_TURNS_TO_ANSWER = 16;
+    private static final int SPARE_BUFFERS = 16;
+
+    private final List<Session> toFlush = new ArrayList<>();
+    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
+    private int callsRead;
+    private int left;
+
+    void countCall() {
+        callsRead++;
+    }
+
+    /** A relay that has fallen behind must not spend its turns on reading and scanning, or it would never catch up. */
+    void beginTurn(int pendingCalls) {
+        left = Math.max(WRITES_PER_TURN, Math.max(callsRead, pendingCalls / MOST_TURNS_TO_ANSWER));
+        callsRead = 0;
+    }
+
+    boolean hasRoom() {
+        return toFlush.size() < left;
+    }
+
+    void countWrite() {
+        left--;
+    }
+
+    void flushAtEndOfTurn(Session session) {
+        toFlush.add(session);
+    }
+
+    void endTurn() {
+        for (int i = 0; i < toFlush.size(); i++) {
+            toFlush.get(i).flush();
+        }
+        toFlush.clear();
+    }
+
+    ByteWriter borrowBuffer() {
+        return spareBuffers.isEmpty() ? new ByteWriter() : spareBuffers.pop();
+    }
+
+    void returnBuffer(ByteWriter buffer) {
+        if (spareBuffers.size() < SPARE_BUFFERS) {
+            buffer.clear();
+            spareBuffers.push(buffer);
+        }
+    }
+}
