@@ -16,11 +16,6 @@ public final class OwnCores {
     private static final Set<String> PROCESSORS = Set.of("amd64", "aarch64");
     private static final long LOG_SLICE_NANOS = 100_000;
 
-    /** Leaves a relay three quarters of a core that it shares with one of these. */
-    private static final int HELPER_NICENESS = 5;
-
-    private static final String HELPERS = "C[12] Compiler.*|G1 (Refine|Conc).*|snapshots";
-
     private OwnCores() {}
 
     /** Call it once all threads run. Nodes that were given the same cores start at different ones. */
@@ -63,8 +58,6 @@ public final class OwnCores {
             Scheduler.confine(id, cores.get((first + 1 + relay) % cores.size()));
         } else if (name.equals("log")) {
             Scheduler.setSlice(id, LOG_SLICE_NANOS); // It wakes several times for each sync, and then hardly works.
-        } else if (name.matches(HELPERS)) {
-            Scheduler.makeNicer(id, HELPER_NICENESS);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.muster.server.net;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
@@ -9,7 +8,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.BitSet;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +24,6 @@ final class Scheduler {
 
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
-    private static final int NICE_AT = 16;
     private static final int RUNTIME_AT = 24;
 
     private static final MethodHandle SYSCALL = Linker.nativeLinker()
@@ -48,18 +45,10 @@ final class Scheduler {
 
     /** From Linux 6.12, a thread with a shorter slice than the running one takes over as soon as it wakes. */
     static void setSlice(int thread, long nanos) {
-        adjust(thread, attributes -> attributes.set(JAVA_LONG, RUNTIME_AT, nanos));
-    }
-
-    static void makeNicer(int thread, int steps) {
-        adjust(thread, attributes -> attributes.set(JAVA_INT, NICE_AT, attributes.get(JAVA_INT, NICE_AT) + steps));
-    }
-
-    private static void adjust(int thread, Consumer<MemorySegment> change) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             if (call(SCHED_GETATTR, thread, attributes.address(), ATTRIBUTES_BYTES)) {
-                change.accept(attributes);
+                attributes.set(JAVA_LONG, RUNTIME_AT, nanos);
                 call(SCHED_SETATTR, thread, attributes.address(), 0);
             }
         }

@@ -2,7 +2,6 @@ package io.muster.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -28,14 +27,6 @@ class OwnCoresTest {
         assertThat(OwnCores.allowedTo(THIS_THREAD)).isEqualTo(cores);
     }
 
-    @Test
-    @EnabledOnOs(OS.LINUX)
-    void makesHelpersNicerButNotTheLogWriter() throws Exception {
-        int usual = niceness();
-        assertThat(afterPlacing("snapshots", List.of(), OwnCoresTest::niceness)).isEqualTo(Math.min(usual + 5, 19));
-        assertThat(afterPlacing("log", List.of(), OwnCoresTest::niceness)).isEqualTo(usual);
-    }
-
     private static <T> T afterPlacing(String name, List<Integer> cores, Callable<T> look) throws Exception {
         try (var thread =
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).factory())) {
@@ -45,9 +36,5 @@ class OwnCoresTest {
                     })
                     .get();
         }
-    }
-
-    private static int niceness() throws Exception {
-        return Integer.parseInt(Files.readString(THIS_THREAD.resolve("stat")).split(" ", -1)[18]);
     }
 }
