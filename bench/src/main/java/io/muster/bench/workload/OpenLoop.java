@@ -9,8 +9,8 @@ import org.apache.commons.rng.UniformRandomProvider;
 
 /** Sends calls at the run's rate, each from a worker drawn at random, whether or not earlier ones were answered. */
 final class OpenLoop implements Driver {
-    /** A pacer writes to sockets itself, and falls behind at about 40,000 writes a second. */
-    private static final int CALLS_PER_SECOND_PER_PACER = 25_000;
+    /** A pacer writes to sockets itself, and may fall behind at 25,000 writes a second. */
+    private static final int CALLS_PER_SECOND_PER_PACER = 12_500;
 
     private static final int MOST_UNANSWERED = 500_000;
 
@@ -28,7 +28,7 @@ final class OpenLoop implements Driver {
     @Override
     public void start(List<Caller> callers) {
         double rate = (double) run.options().rate() / run.options().parts();
-        int mostPacers = Runtime.getRuntime().availableProcessors();
+        int mostPacers = Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 4); // The rest is for replies.
         int count = Math.clamp((long) Math.ceil(rate / CALLS_PER_SECOND_PER_PACER), 1, mostPacers);
         for (int i = 0; i < count; i++) {
             Pacer pacer = new Pacer(run.window(), rate / count, MOST_UNANSWERED / count);
