@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 
 /** A node's port, threads and links, with queues in place of the node. */
 final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
@@ -32,9 +31,10 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
     final Address address = freeAddress();
     final BlockingQueue<byte[]> packets = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> brokenLinks = new LinkedBlockingQueue<>();
-    final Semaphore callsEchoed = new Semaphore(0);
+
     final Descriptors descriptors = new Descriptors(DESCRIPTORS);
     final EventThread nodeThread;
+    volatile Runnable afterEcho = () -> {};
 
     private final String clusterId;
     private final int id;
@@ -153,6 +153,6 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
     @Override
     public void callNode(byte[] call, Role role, int origin, long tag) {
         byte[] batch = new ByteWriter().i64(tag).blob(Values.result(call)).toArray();
-        relay.onReplies(batch, 0, batch.length, callsEchoed::release);
+        relay.onReplies(batch, 0, batch.length, afterEcho);
     }
 }

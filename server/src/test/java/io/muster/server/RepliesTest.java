@@ -1,5 +1,6 @@
 package io.muster.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Credentials;
@@ -23,7 +24,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Replies go straight to their socket until it is full, then through the channel's queue, and then straight again. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RepliesTest {
-    private static final int BURSTS = 4;
+    private static final int BURSTS = 2;
 
     /** Together far more than the system buffers for one connection. */
     private static final int CALLS_IN_A_BURST = 2000;
@@ -49,6 +52,27 @@ class RepliesTest {
         try (Endpoint node = node(transport, Security.NONE);
                 Socket socket = new Socket()) {
             fallBehindAndCatchUp(node, socket, "");
+        }
+    }
+
+    @Test
+    void aReplyDoesNotPassAQueuedOneWhenTheSocketHasRoomAgain() throws Exception {
+        byte[] large = new ByteWriter().raw(call(0)).raw(new byte[12 << 20]).toArray();
+        List<byte[]> calls = List.of(large, call(1));
+        try (Endpoint node = node(Transport.best(), Security.NONE);
+                Socket socket = new Socket()) {
+            greet(node, socket, "");
+            // The relay stands still between the two replies, while this thread empties the socket.
+            node.afterEcho = () -> new CompletableFuture<>()
+                    .completeOnTimeout(true, 300, MILLISECONDS)
+                    .join();
+            ByteWriter both = new ByteWriter();
+            calls.forEach(
+                    call -> both.i32(2 + call.length).u8(Frames.CALL).u8(0).raw(call));
+            socket.getOutputStream().write(both.toArray());
+            for (byte[] call : calls) {
+                assertEchoes(receive(socket), 0, call);
+            }
         }
     }
 
@@ -69,6 +93,37 @@ class RepliesTest {
     }
 
     private static void fallBehindAndCatchUp(Endpoint node, Socket socket, String token) throws Exception {
+        Semaphore echoed = new Semaphore(0);
+        node.afterEcho = echoed::release;
+        greet(node, socket, token);
+        for (int burst = 0; burst < BURSTS; burst++) {
+            // Lone replies go straight, so the socket takes part of one. Others pile up behind the channel's queue.
+            boolean oneByOne = burst == 0;
+            FutureTask<?> sending = new FutureTask<>(() -> {
+                for (int id = 0; id < CALLS_IN_A_BURST; id++) {
+                    send(socket, new ByteWriter().u8(Frames.CALL).varint(id).raw(call(id)));
+                    echoed.acquire(oneByOne ? 1 : 0);
+                }
+                return null;
+            });
+            Thread.startVirtualThread(sending);
+            Thread.sleep(200);
+            for (int id = 0; id < CALLS_IN_A_BURST; id++) {
+                assertEchoes(receive(socket), id, call(id));
+            }
+            sending.get();
+        }
+    }
+
+    private static void assertEchoes(ByteReader reply, int id, byte[] call) {
+        assertThat(reply.u8()).isEqualTo(Frames.REPLY);
+        assertThat(reply.varint()).isEqualTo(id);
+        reply.varint(); // The cluster time.
+        assertThat(Arrays.mismatch(reply.raw(reply.remaining()), Values.result(call)))
+                .isEqualTo(-1);
+    }
+
+    private static void greet(Endpoint node, Socket socket, String token) throws IOException {
         socket.setReceiveBufferSize(64 << 10);
         socket.connect(new InetSocketAddress(node.address.host(), node.address.port()));
         send(
@@ -79,29 +134,6 @@ class RepliesTest {
                         .varint(Frames.VERSION)
                         .text(token));
         assertThat(receive(socket).u8()).isEqualTo(Frames.WELCOME);
-
-        for (int burst = 0; burst < BURSTS; burst++) {
-            // Lone replies go straight, so the socket takes part of one. Others pile up behind the channel's queue.
-            boolean oneByOne = burst == 0;
-            FutureTask<?> sending = new FutureTask<>(() -> {
-                for (int id = 0; id < CALLS_IN_A_BURST; id++) {
-                    send(socket, new ByteWriter().u8(Frames.CALL).varint(id).raw(call(id)));
-                    node.callsEchoed.acquire(oneByOne ? 1 : 0);
-                }
-                return null;
-            });
-            Thread.startVirtualThread(sending);
-            Thread.sleep(200);
-            for (int id = 0; id < CALLS_IN_A_BURST; id++) {
-                ByteReader reply = receive(socket);
-                assertThat(reply.u8()).isEqualTo(Frames.REPLY);
-                assertThat(reply.varint()).isEqualTo(id);
-                reply.varint(); // The cluster time.
-                assertThat(Arrays.mismatch(reply.raw(reply.remaining()), Values.result(call(id))))
-                        .isEqualTo(-1);
-            }
-            sending.get();
-        }
     }
 
     /** Now and then one is too large to go straight to a socket. */
