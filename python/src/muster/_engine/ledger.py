@@ -14,7 +14,7 @@ from .settings import Settings
 from .timing import NEVER
 
 # A relay can make these refusals by itself, without seeing the call's record.
-_RELAYS_REFUSALS = (Status.MALFORMED, Status.DENIED, Status.TOO_LARGE)
+_RELAYS_REFUSALS = (Status.MALFORMED, Status.DENIED)
 
 
 class Ledger:
@@ -54,7 +54,7 @@ class Ledger:
             self._deliver(request, call, result)
         elif result.status is Status.WAIT_LIMIT:
             self._forget_abandoned(call)
-        if call.identity == "program order" and _uses_up_number(call, result.status):
+        if call.identity == "program order" and _uses_up_number(result.status):
             self.program.recorded(call, result.status)
         else:
             self._end_unrecorded(call, None if result.status else result.value)
@@ -170,8 +170,5 @@ class Ledger:
             del self.abandoned[call.operation]
 
 
-def _uses_up_number(call: Call, status: Status) -> bool:
-    """Sizes are checked before sending, so TOO_LARGE for a first copy comes from the object, and is recorded."""
-    if status is Status.TOO_LARGE:
-        return not call.retry
+def _uses_up_number(status: Status) -> bool:
     return status < FIRST_UNKNOWN and status not in (Status.MALFORMED, Status.DENIED, Status.CONFLICT)

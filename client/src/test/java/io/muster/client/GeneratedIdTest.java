@@ -89,7 +89,7 @@ class GeneratedIdTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MALFORMED", "DENIED", "TOO_LARGE"})
+    @EnumSource(names = {"MALFORMED", "DENIED"})
     void e4_aRelaysRefusalSaysNothingOfAnEarlierCopy(Status status) {
         var once = trees.incrementAndGetAsync();
         cluster.next().refuse(status);

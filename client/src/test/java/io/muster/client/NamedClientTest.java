@@ -39,6 +39,17 @@ class NamedClientTest {
     }
 
     @Test
+    void s1_aResultThatIsTooLargeEndsARetryAsItWouldAFirstCopy() {
+        var retried = ada.map("stats").allAsync();
+        cluster.next().connection().breakOff();
+        cluster.next().refuse(Status.TOO_LARGE);
+        assertDidNotHappen(retried, Status.TOO_LARGE);
+
+        trees.addAndGetAsync(5);
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
+    }
+
+    @Test
     void s1_afterAMissedDeadlineOnlyTheSameCallGoesOn() {
         var missed = trees.addAndGetAsync(5);
         cluster.next();

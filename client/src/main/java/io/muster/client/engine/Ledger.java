@@ -44,7 +44,7 @@ final class Ledger {
         }
         Request<?> request = call.request;
         RuntimeException failure = result.failure(call);
-        if (call.identity == Identity.PROGRAM_ORDER && result.usesUpNumber(call)) {
+        if (call.identity == Identity.PROGRAM_ORDER && result.usesUpNumber()) {
             program.recorded(call, result.status());
         } else {
             endUnrecorded(call, result.value());

@@ -19,9 +19,9 @@ record Result(Status status, @Nullable Object value, String message) {
                 : new Result(status, null, new String(in.raw(in.remaining()), StandardCharsets.UTF_8));
     }
 
-    /** Whether a relay can have made this refusal by itself, without seeing the call's record. */
+    /** Whether a relay can have refused this copy and passed on another. Its limits of size are the same for all. */
     boolean mayBeRelays() {
-        return status == Status.MALFORMED || status == Status.DENIED || status == Status.TOO_LARGE;
+        return status == Status.MALFORMED || status == Status.DENIED;
     }
 
     @Nullable
@@ -42,14 +42,11 @@ record Result(Status status, @Nullable Object value, String message) {
                 : new ChainBrokenException(call.chain.done(), failure);
     }
 
-    /**
-     * Whether a named client's number is used up. Sizes are checked before sending, so TOO_LARGE for a first copy comes
-     * from the object. A dropped namespace has no reruns to keep in step with.
-     */
-    boolean usesUpNumber(Call call) {
+    /** Whether a named client's number is used up. A dropped namespace has no reruns to keep in step with. */
+    boolean usesUpNumber() {
         return switch (status) {
             case MALFORMED, DENIED, CONFLICT -> false;
-            case TOO_LARGE -> !call.retry;
+
             default -> status.outcome() != Status.Outcome.UNKNOWN;
         };
     }
