@@ -17,7 +17,7 @@ elsewhere](chains.md), so it is not yet the limit on four cores. It would be on 
 On `round`, applying took 1.75 µs a call, nearly all in loads that wait for one another: table, client, name, records,
 page. `Prefetcher` follows each pointer for 32 calls before it follows the next. That took it to 1.36 µs (one profile of
 each, on a busy machine). With huge pages, the round went from 118-140 ms to 113-125 ms. We had expected a factor of
-four; the runs are often too short to overlap much.
+four; the runs are often too short to overlap much. [Applying calls](applying.md) goes on from there.
 
 ## Wake-ups
 

@@ -35,6 +35,8 @@ every replica's heap, and again on each replay. After 32 MiB, the rest of an ent
 
 ## Measurements
 
+These are of the first layout. [Applying calls](applying.md) has what was changed after them.
+
 A throwaway harness parsed and applied batches of 1,000 calls on one thread, with 16 groups, JDK 25 and G1. The machine
 was an AMD EPYC virtual machine whose one 32 MiB L3 cache was shared with compilers, and the same build varied by a
 factor of two. The figures are ranges over runs.

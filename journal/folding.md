@@ -1,7 +1,7 @@
 # Folding merges
 
-Folding is a clear win for large histograms and is the next step for round time. It is not in the product, because it has
-not been through the simulator or the fault suite.
+A primary sums a batch's large merges to one key before it logs them. A trial came first, and then
+[what is in the product](#what-was-shipped).
 
 ## The problem
 
@@ -9,11 +9,11 @@ Every merge is logged as it came, sent to two backups, written three times and a
 workers make 12,000 merges into 256 maps, which are drawn by Zipf. With 64 KiB histograms the nodes write about 10 KB of
 log for each call, and spend five times the CPU that they do with 4 KiB.
 
-## The options
+## The trial
 
 Commit `91e0bd5`, reverted by the next, has all three.
 
-- **Packed**, which is the product: a client packs a vector to 1, 2, 4 or 8 bytes an element, and it is logged so.
+- **Packed**: a client packs a vector to 1, 2, 4 or 8 bytes an element, and it is logged so.
 - **Unpacked** (`-Dmuster.trial.unpacked=true`): always 8 bytes an element, in calls and results.
 - **Folded** (`-Dmuster.trial.fold=true` on the nodes): the primary sums a batch's merges to one key, and logs the total
   with each call's header, return address and fingerprint, so each still gets its own record. If a member has a record
@@ -67,9 +67,38 @@ Packing stays: without it a round takes 2.5 times as long at 4 KiB, and five tim
 
 At 64 KiB folding halves the nodes' CPU and the log, and its median round was 12% shorter in the first series and 52% in
 the second. At 4 KiB it saves two fifths of the log, but the time is within the noise: 4% longer, then 18% shorter. `mix`
-and `churn` gain nothing. Before it can be kept:
+and `churn` gain nothing. The trial had no simulator cover, threw on a malformed fold, put all of a batch's folds in one
+entry, and took only bytes.
 
-- The simulator must cover it. Only four unit tests reach a refused fold, and no run had a failover.
-- A malformed call or fold from a peer must be skipped, as it is elsewhere. In the trial it throws.
-- A batch's folds all go into its first entry, and should be cut like other calls.
-- The extra log bytes in `mix` and `churn` need explaining.
+## What was shipped
+
+Commit 3693c87.
+
+| Question | Choice | Why |
+|---|---|---|
+| Which vectors | Dense longs from 0 to 2^31, at any width that holds them | Partial sums only rise. With negative elements, a total can fit though every order of its members overflows. Sums of doubles depend on their order. |
+| Which calls | First attempts of 512 bytes to 256 KiB, three to 64 in a fold | A pair's total is usually packed twice as wide, and saves nothing. Small calls are not even parsed: the walk over them is 0.15% of the profile of `mix`. Other limits were not timed. |
+| The log's form | An envelope that holds envelopes; the first carries the total | Entries are cut, gathered and replayed as before. The relay's fingerprint is already in each envelope. |
+| A member that has run, comes twice or is below another's floor; a total that is refused | Nothing runs, and each is told to come again | The vectors are gone, so none can be taken out. Resent calls are never folded. It costs those calls one more trip and a pause of 5 ms or more. |
+
+Folding was switched on for every second run on one cluster: three nodes of 4 cores, 3-4 s measured, with chained calls.
+The two halves of each row are from two sittings.
+
+| Workload | Measure | Not folded | Folded |
+|---|---|---|---|
+| `round`, 64 KiB | median round, ms | 716, 382; 702, 359, 421 | 521, 336; 388, 294, 187 |
+| | node thread, µs a call | 10.2, 8.8; 10.3, 9.5, 9.2 | 7.5, 5.6; 5.5, 5.9, 5.1 |
+| `round`, 4 KiB | median round, ms | 62, 67; 127, 92 | 59, 52; 88, 86 |
+| | node thread, µs a call | 1.19, 1.19; 1.74, 1.47 | 1.06, 1.02; 1.42, 1.53 |
+
+`mix` and `churn` have no call large enough. Their log bytes were not measured again, so the trial's oddity is unexplained.
+
+In the simulator, clients stampede on one key, which is at times near overflow or of another length, and some training
+runs merge long vectors abreast. Seeds 20,000 to 22,199 passed, with 23,169 folds merged and 11,626 refused, counted on
+each replica, and 297 faults aimed at those instants. Three bugs were planted, and each was run on seeds 1 to 150:
+
+| Planted bug | Seeds that failed |
+|---|---|
+| A member that has a record is merged again | 1 |
+| Members get no record | 17 |
+| A refused total counts as merged | 35 |

@@ -57,6 +57,7 @@ In the kept version 16 longs take 41-66 ns, and 8,192 take 2.8-5.2 us.
 - Escape analysis was expected to remove the key and operand objects. It did not, so the commonest merge has its own path.
 - One-byte elements, the usual case for histograms, are the slowest to add, which suggests that C2 does not vectorise
   the widening of bytes to longs; the machine code was not read. A round's 12,000 merges cost each replica about 5 ms.
+  That was later [confirmed by timing, and cured](applying.md).
 
 ## Barriers
 
