@@ -84,7 +84,7 @@ final class NodeCommand implements Runnable {
     @Option(
             names = "--election-timeout",
             paramLabel = "TIME",
-            description = "How long a primary may be silent before it is replaced. Default: 500ms.")
+            description = "How long a primary may be silent before it is replaced, at most. Default: 500ms.")
     private Duration electionTimeout = Duration.ofMillis(Timing.DEFAULT.electionMillis());
 
     @Option(

@@ -5,10 +5,13 @@ import io.muster.replication.Message.Append;
 
 /** Follows one leader in one term: takes its entries, and acknowledges them once they are durable. */
 final class Follower {
+    private static final long LATENESS_REMEMBERED_MILLIS = 5000;
+
     final int leader;
 
     private final RaftState state;
     private long heardAt;
+    private long lateAt;
     private long matchedIndex;
     private long ackedIndex;
     private long trimIndex;
@@ -26,6 +29,12 @@ final class Follower {
         return state.host.now() - heardAt;
     }
 
+    /** Calls pile up during a silence and take as long again to drain, so a leader that has been punctual gets less. */
+    long patienceMillis() {
+        long full = state.timing.electionMillis();
+        return heardAt - lateAt < LATENESS_REMEMBERED_MILLIS ? full : state.timing.shortElectionMillis();
+    }
+
     long trimIndex() {
         return trimIndex;
     }
@@ -35,6 +44,9 @@ final class Follower {
     }
 
     void onAppend(Append append) {
+        if (silentMillis() > state.timing.shortElectionMillis() / 2) {
+            lateAt = state.host.now();
+        }
         heardAt = state.host.now();
         trimIndex = append.trimIndex();
         leaderCommit = Math.max(leaderCommit, append.commit());

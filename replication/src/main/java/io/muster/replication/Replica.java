@@ -170,7 +170,7 @@ public final class Replica {
         if (leader != null && !leader.tick()) {
             leader.resign();
             loseLeader(state.self);
-        } else if (follower != null && follower.silentMillis() >= state.timing.electionMillis()) {
+        } else if (follower != null && follower.silentMillis() >= follower.patienceMillis()) {
             loseLeader(follower.leader);
         }
         if (host.now() >= nextHousekeepingAt) {
@@ -340,7 +340,7 @@ public final class Replica {
     private boolean hasLiveLeader() {
         return leader != null
                 || (follower != null
-                        && follower.silentMillis() < state.timing.electionMillis() - state.timing.heartbeatMillis());
+                        && follower.silentMillis() < follower.patienceMillis() - state.timing.heartbeatMillis());
     }
 
     private void leadIfElected() {

@@ -86,6 +86,19 @@ class ReplicaTest {
     }
 
     @Test
+    void aPunctualLeaderIsReplacedAfterLessSilenceThanOneThatHasJustBeenLate() {
+        group.run(6000);
+        silence(a, 200);
+        group.run(1000);
+        silence(a, 380);
+        assertThat(group.leaders()).containsExactly(a);
+
+        group.run(6000);
+        silence(a, 380);
+        assertThat(group.leaders()).contains(b);
+    }
+
+    @Test
     void d1_anEmptyDiskDoesNotVote() {
         commitOnAAndBAloneThen(b::wipe);
     }
@@ -276,6 +289,12 @@ class ReplicaTest {
 
         assertThat(growing.hosts)
                 .allSatisfy(host -> assertThat(host.committed()).containsExactly(8));
+    }
+
+    private void silence(Host host, long millis) {
+        Runnable resume = host.pause();
+        group.run(millis);
+        resume.run();
     }
 
     private Host newcomer() {
