@@ -23,8 +23,6 @@ final class Snapshots {
     /** A longer step was held up by something else, such as the collector. */
     private static final long LONGEST_COUNTED_STEP_NANOS = 2_000_000;
 
-    private static final long LULL_NANOS = 2_000_000;
-
     /** A peer that is about to apply a split has no need of its child's snapshot, so a request has to be repeated. */
     private static final long REPEAT_WITHIN_MILLIS = 1000;
 
@@ -38,7 +36,6 @@ final class Snapshots {
     private final Map<Request, Long> requestedAt = new HashMap<>();
     private long nextPlanAt;
     private long restUntilNanos;
-    private long busyAtNanos;
     private int nextJob;
 
     private record Request(int group, int node) {}
@@ -47,7 +44,7 @@ final class Snapshots {
         this.services = services;
         this.groups = groups;
         policy = new SavePolicy(services, groups);
-        restUntilNanos = busyAtNanos = services.clock().nanos();
+        restUntilNanos = services.clock().nanos();
     }
 
     void requestTransfer(int id, int node) {
@@ -150,22 +147,19 @@ final class Snapshots {
             planSave();
         }
         long start = services.clock().nanos();
-        busyAtNanos = idle ? busyAtNanos : start;
         ImageJob job = nextReadyJob();
         if (job == null) {
             return false;
         }
         double leisure = isAnyJobAwaited() ? 0 : policy.leisure();
-        // An upload also costs its receiver, whose callers it would hold up if it took every lull between calls here.
-        boolean hurried = leisure == 0 && !(job instanceof Upload && start - busyAtNanos < LULL_NANOS);
         long end = start;
-        if ((idle && hurried) || start - restUntilNanos >= 0) {
+        if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
             job.step();
             end = services.clock().nanos();
             long factor = REST_FACTOR + (long) (leisure * LEISURELY_REST_FACTOR);
             restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
         }
-        return hurried || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.
+        return leisure == 0 || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.
     }
 
     private boolean isAnyJobAwaited() {
