@@ -7,11 +7,14 @@ import io.muster.replication.Message.Append;
 final class Follower {
     private static final long LATENESS_REMEMBERED_MILLIS = 5000;
 
+    /** A silence that came near to the short timeout suggests a busy machine, where a longer one will follow. */
+    private static final long NEAR_MISS_REMEMBERED_MILLIS = 60_000;
+
     final int leader;
 
     private final RaftState state;
     private long heardAt;
-    private long lateAt;
+    private long punctualFrom;
     private long matchedIndex;
     private long ackedIndex;
     private long trimIndex;
@@ -23,6 +26,8 @@ final class Follower {
     Follower(RaftState state, int leader) {
         this.state = state;
         this.leader = leader;
+        heardAt = state.host.now();
+        punctualFrom = heardAt + LATENESS_REMEMBERED_MILLIS;
     }
 
     long silentMillis() {
@@ -31,8 +36,7 @@ final class Follower {
 
     /** Calls pile up during a silence and take as long again to drain, so a leader that has been punctual gets less. */
     long patienceMillis() {
-        long full = state.timing.electionMillis();
-        return heardAt - lateAt < LATENESS_REMEMBERED_MILLIS ? full : state.timing.shortElectionMillis();
+        return heardAt < punctualFrom ? state.timing.electionMillis() : state.timing.shortElectionMillis();
     }
 
     long trimIndex() {
@@ -44,10 +48,7 @@ final class Follower {
     }
 
     void onAppend(Append append) {
-        if (silentMillis() > state.timing.shortElectionMillis() / 2) {
-            lateAt = state.host.now();
-        }
-        heardAt = state.host.now();
+        noteHeard();
         trimIndex = append.trimIndex();
         leaderCommit = Math.max(leaderCommit, append.commit());
         owesAck |= append.round() > round; // Reads need no disk, so they do not wait for one.
@@ -77,6 +78,15 @@ final class Follower {
     void flush() {
         if (owesAck || durableMatch() > ackedIndex) {
             acknowledge(false);
+        }
+    }
+
+    private void noteHeard() {
+        long percent = 100 * silentMillis() / state.timing.shortElectionMillis();
+        heardAt = state.host.now();
+        if (percent > 50) {
+            punctualFrom = Math.max(
+                    punctualFrom, heardAt + (percent > 80 ? NEAR_MISS_REMEMBERED_MILLIS : LATENESS_REMEMBERED_MILLIS));
         }
     }
 

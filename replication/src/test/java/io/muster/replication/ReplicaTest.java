@@ -91,9 +91,11 @@ class ReplicaTest {
         silence(a, 200);
         group.run(1000);
         silence(a, 380);
+        group.run(30_000);
+        silence(a, 380);
         assertThat(group.leaders()).containsExactly(a);
 
-        group.run(6000);
+        group.run(61_000);
         silence(a, 380);
         assertThat(group.leaders()).contains(b);
     }
