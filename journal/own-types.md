@@ -42,6 +42,8 @@ cores, so only the ratios mean much.
 | `counter get` | 0.93, 0.16, 0.15, 0.22 | 154, 302, 255, 273 |
 | `best-split best` | 0.61, 0.32, 0.18, 0.14 | 99, 190, 129, 209 |
 
+On a quiet machine, one run gave 1.1 and 1.7 ms for the two changes, and 360 and 79 thousand a second.
+
 ## Not solved
 
 A single call into the JDK that exhausts the heap or never returns is not metered. The call is already in the log, so

@@ -19,7 +19,7 @@ Python brought three problems that the Java client does not have:
 
 ## Beside the Java client
 
-`python/bench/calls.py` and `Calls.java`: one caller setting and getting a `value` on three local nodes, CPython 3.12.
+An earlier `python/bench/calls.py` and a twin in Java: one caller setting and getting a `value` on three local nodes, CPython 3.12.
 Medians in microseconds, from one run before the change below. **The machine was busy**, with a load of 29 on 32 cores.
 
 | Call | Blocking | asyncio | Java |
@@ -66,5 +66,5 @@ The aim is a first result within 50 ms of the interpreter's own start. It has no
 | 90 to 137 | yes | 21 to 26 ms | 83 to 95 ms | 62 to 70 ms |
 | 161 | yes | 33.3 ms | 117.1 ms | 83.8 ms |
 
-It has yet to be timed on a quiet machine. A test checks that a first call loads none of asyncio, ssl, inspect and NumPy.
+A later run with compiled bytecode, on cores of its own, gave 77.5 ms against 23.6: 54 above. A test checks that a first call loads none of asyncio, ssl, inspect and NumPy.
 The largest import left is `typing`, at about a quarter of `import muster`.

@@ -16,7 +16,7 @@ Nodes use BoringSSL through Netty. The Java client has no dependencies, so it us
 Two three-node clusters, one plain and one secured, on 4 cores a node, with a cold `muster bench` on 8 more. Three runs of
 each, alternately, of 8 s with the warm-up. **Other work kept the 32-core machine at a load of 67 to 259 throughout**,
 so latencies say little: TLS "won" several pairs. CPU seconds, for the whole run with connecting, are steadier. No run
-had a failed call or a wrong answer. These figures need repeating on a quiet machine, with `mix` and `churn` at full rate.
+had a failed call or a wrong answer.
 
 | Workload | | Result | Clients' CPU, s | Nodes' CPU, s |
 |---|---|---|---|---|
@@ -43,9 +43,24 @@ node and opened more connections, each with a handshake of its own.
 | Offer only TLS 1.3 and one cipher suite | No gain: 2.05 ms against 1.88 ms, one run each. The measured "now" rows had it; it is not kept. |
 | Offer only X25519, and save a second key share | 2.10 ms against 2.28 ms, one run each. Not kept: Java 17 can set it only for the whole process. |
 
-The gap is not closed. A single cold JVM that was short of CPU could not make 250 TLS clients a second, and at the
-full 1,000 one run made 5,634 calls a second against 18,913 plain. A fleet pays one handshake in each process and does
-not meet this; a process that makes many short-lived clients should keep them instead.
+Even so, a single cold JVM that was short of CPU could not make 250 TLS clients a second. A fleet pays one handshake in each
+process and does not meet this; a process that makes many short-lived clients should keep them instead.
 
 One more thing failed on the busy machine: a command's first handshake outlasted the 2 s that `status` gives a node.
 Reading credentials now rehearses the start of a handshake, before any deadline runs.
+
+## On a quiet machine
+
+The rest of `churn`'s gap was the machine's load. With 16 cores for the clients, the same code had a p99 of 8.4 ms at 250 new
+clients a second, and kept up with 1,000 at 12.9 ms, after three seconds of compiling (one run each). Sessions were being
+resumed already: in a profile, checking signatures did not show, and X25519 was a fifth of the I/O threads' time. So nothing changed.
+
+Two alternating runs of each, of 2 or 3 measured seconds, on one plain and one secured cluster (5bec8bf):
+
+| Workload | Plain | TLS |
+|---|---|---|
+| `round`, median | 86 and 66 ms | 111 and 85 ms |
+| `hot`, thousand calls a second | 518 and 500 | 296 and 275 |
+
+Small calls pay most, since each is a record of its own. The load generator's CPU time also doubled, and which side set the
+limit was not found out.

@@ -1,0 +1,31 @@
+# Large calls
+
+## The problem
+
+Timing every method at every size (`bench/wide`) showed no method out of line, and no cost that grows with a map's size. The
+gap was in bytes: writing 16 MiB took 150 to 300 ms, where the disk alone takes 25. A profile had no one culprit. The value is
+copied more than a dozen times on its way from the caller to three replicas, at 3 to 8 ms a copy.
+
+## What was tried
+
+Old and new alternately, twice each. The medians are of 7 writes to each of three groups, and of 6 reads. The new side also had
+other changes to the call path, and the host's speed varies, so a difference under a third means little.
+
+| Change | Before, ms | After, ms | Outcome |
+|---|---|---|---|
+| A vector that is already at its narrowest is stored with one copy, not unpacked, packed and copied. A buffer that grows for a large value leaves room for the fields behind it, which had doubled it again. | 96-206 | 67-134 | Kept (8d00a0d). Two later pairs gave 113-241 and 109-299. What is certain is three fewer copies on each replica. |
+| The client sizes its table for `all` of a million keys at once. Resizing was a quarter of its work. | 208, 255 | 190, 173 | Kept |
+| The Redis port reads a long word in pieces. One run's `SET` of 16 MB had taken 907 ms, and Netty's growing buffer was the suspect. | 233, 214 | 232, 249 | A wrong guess, and removed (81832d8). The 907 was not explained. |
+
+## What is left
+
+The other copies are each a twentieth of the whole: into the relay's pending call, its batch, the entry, each backup's message
+and the log's frame. Removing them means passing lists of buffers through layers that small calls want to be flat arrays, and a
+training round's calls are 4 to 64 KiB.
+
+## A transaction's replies
+
+A Redis transaction's replies can outgrow a result after its changes have been made. It used to answer `FAILED`, with a text
+that said that it ran; a client that retries on errors would have run it twice. Stopping at the limit would break atomicity, and
+objects cannot be rolled back. So every change is made, `EXEC` returns its usual array, and only the replies that do not fit are
+errors.
