@@ -10,6 +10,7 @@ import java.util.Set;
 /** Every scenario: its cluster, about how many cores it keeps busy, and its script. The longest come first. */
 @SuppressWarnings("ImmutableEnumChecker") // Scripts have no state.
 enum Scenario {
+    BACKUPS_AGREE(THREE_PROXIED, 3, FastPaths::backupsAgree),
     GROW_AND_SHRINK(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, false)),
     GROW_AND_SHRINK_WITH_KILLS(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, true)),
     REDIS_LIMITS(THREE_NODES.withHeapMib(512), 2, RedisLimits::play),
@@ -17,7 +18,9 @@ enum Scenario {
     OWN_TYPE(THREE_NODES, 4, OwnTypeFaults::play),
     BACKUP(THREE_NODES, 3, BackupFaults::backUp),
     RESTORE(THREE_NODES, 2, BackupFaults::restore),
-    WORKER_PROCESSES(THREE_NODES, 3, WorkerProcesses::play),
+    WORKER_PROCESSES(THREE_NODES, 3, trial -> WorkerProcesses.play(trial, false)),
+    CHAINED_PROCESSES(THREE_NODES, 3, trial -> WorkerProcesses.play(trial, true)),
+    FOLDS_AND_CHAINS(THREE_PROXIED, 4, FastPaths::foldsAndChains),
     HOT_COUNTER(THREE_NODES, 6, FullSize::hotCounter),
     TRIPLE_LOAD(THREE_NODES.withHeapMib(512), 6, Overload::threeTimesCapacity),
     DEAF_CLIENTS(THREE_NODES.withHeapMib(512), 6, Overload::deafClients),

@@ -19,6 +19,7 @@ import org.apache.commons.io.function.Uncheck;
 /** A platform for {@link WorkerProgram}s that kills them, freezes them and runs them twice, while nodes die. */
 final class WorkerProcesses {
     private final Trial trial;
+    private final boolean chained;
     private final List<Run> runs = new ArrayList<>();
     private final Set<Run> killed = new HashSet<>();
     private final Set<Run> frozen = new HashSet<>();
@@ -29,12 +30,13 @@ final class WorkerProcesses {
         }
     }
 
-    private WorkerProcesses(Trial trial) {
+    private WorkerProcesses(Trial trial, boolean chained) {
         this.trial = trial;
+        this.chained = chained;
     }
 
-    static void play(Trial trial) throws IOException, InterruptedException {
-        WorkerProcesses platform = new WorkerProcesses(trial);
+    static void play(Trial trial, boolean chained) throws IOException, InterruptedException {
+        WorkerProcesses platform = new WorkerProcesses(trial, chained);
         try {
             platform.run();
         } finally {
@@ -104,8 +106,8 @@ final class WorkerProcesses {
     }
 
     private void launch(int worker) throws IOException {
-        List<String> arguments =
-                List.of(String.join(",", trial.rig.addresses()), trial.namespace.token(), "process-" + worker);
+        List<String> arguments = List.of(
+                String.join(",", trial.rig.addresses()), trial.namespace.token(), "process-" + worker, "" + chained);
         Process process = new ProcessBuilder(Programs.java(Programs.BRIEF_JVM, WorkerProgram.class, arguments))
                 .redirectOutput(Redirect.appendTo(outputOf(worker).toFile()))
                 .redirectError(Redirect.appendTo(

@@ -16,7 +16,7 @@ final class WorkerProgram {
 
     private WorkerProgram() {}
 
-    /** Takes the nodes' addresses, a namespace's token and the worker's name. */
+    /** Takes the nodes' addresses, a namespace's token, the worker's name, and whether it makes chains. */
     public static void main(String[] arguments) throws InterruptedException {
         // It must not outlive the suite, however that ends.
         ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(1));
@@ -29,7 +29,7 @@ final class WorkerProgram {
                     .map(state -> ByteBuffer.wrap(state).getInt())
                     .orElse(0);
             while (round < ROUNDS) {
-                play(muster, round++);
+                play(muster, round++, Boolean.parseBoolean(arguments[3]));
                 if (round % ROUNDS_PER_CHECKPOINT == 0) {
                     muster.checkpoint(
                             ByteBuffer.allocate(Integer.BYTES).putInt(round).array());
@@ -40,12 +40,26 @@ final class WorkerProgram {
         }
     }
 
-    private static void play(Muster muster, int round) throws InterruptedException {
+    private static void play(Muster muster, int round, boolean chained) throws InterruptedException {
         long tree = muster.counter("trees").getAndIncrement();
         Thread.sleep(THINKING);
-        muster.call("map", "stats", "merge", "round-" + round, tree);
+        String key = "round-" + round;
+        String told = chained ? reportInAChain(muster, key, tree) : report(muster, key, tree);
+        System.out.println(round + " " + tree + " " + told);
+    }
+
+    private static String report(Muster muster, String key, long tree) {
+        muster.call("map", "stats", "merge", key, tree);
         long released = muster.barrier("step", WORKERS).await();
-        System.out.println(
-                round + " " + tree + " " + released + " " + muster.map("stats").get("round-" + round));
+        return released + " " + muster.map("stats").get(key);
+    }
+
+    private static String reportInAChain(Muster muster, String key, long tree) {
+        return muster.chain(next -> {
+            next.callAsync("map", "stats", "merge", key, tree);
+            return next.barrier("step", WORKERS)
+                    .awaitAsync()
+                    .thenCombine(next.map("stats").getAsync(key), (released, total) -> released + " " + total);
+        });
     }
 }

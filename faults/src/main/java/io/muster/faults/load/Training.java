@@ -15,19 +15,34 @@ public final class Training implements Load {
     private static final Duration FINISHING_LIMIT = Recorder.DEADLINE.multipliedBy(2);
 
     private final Recorder recorder;
-    private final boolean chained;
+    private final Style style;
     private final List<CompletableFuture<Void>> completed;
     private final List<WorkerRun> latestRuns = new ArrayList<>();
     private int highestRound;
     private int lastRound = Integer.MAX_VALUE;
 
-    public Training(Recorder recorder, int workers) {
-        this(recorder, workers, false);
+    /** Runs of different styles share no workers or objects. */
+    enum Style {
+        ONE_BY_ONE("", 64),
+        CHAINED("chained-", 64),
+        LARGE("large-", Stampede.LENGTH);
+
+        final String prefix;
+        final int histogramLength;
+
+        Style(String prefix, int histogramLength) {
+            this.prefix = prefix;
+            this.histogramLength = histogramLength;
+        }
     }
 
-    private Training(Recorder recorder, int workers, boolean chained) {
+    public Training(Recorder recorder, int workers) {
+        this(recorder, workers, Style.ONE_BY_ONE);
+    }
+
+    private Training(Recorder recorder, int workers, Style style) {
         this.recorder = recorder;
-        this.chained = chained;
+        this.style = style;
         completed = Stream.generate(CompletableFuture<Void>::new).limit(workers).toList();
         for (int worker = 0; worker < workers; worker++) {
             latestRuns.add(new WorkerRun(this, recorder, worker));
@@ -36,7 +51,12 @@ public final class Training implements Load {
 
     /** A run with objects of its own, whose workers make the calls after each claim as a chain. */
     public static Training chained(Recorder recorder, int workers) {
-        return new Training(recorder, workers, true);
+        return new Training(recorder, workers, Style.CHAINED);
+    }
+
+    /** A chained run whose histograms can be folded, and whose workers also make chains that must break. */
+    public static Training large(Recorder recorder, int workers) {
+        return new Training(recorder, workers, Style.LARGE);
     }
 
     public int workers() {
@@ -65,13 +85,13 @@ public final class Training implements Load {
         }
     }
 
-    boolean isChained() {
-        return chained;
+    Style style() {
+        return style;
     }
 
     /** What a worker or an object is called in this run. */
     String nameOf(String thing) {
-        return chained ? "chained-" + thing : thing;
+        return style.prefix + thing;
     }
 
     synchronized boolean mayBegin(int round) {

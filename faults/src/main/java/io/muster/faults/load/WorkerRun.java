@@ -21,8 +21,10 @@ import java.util.stream.LongStream;
 
 /** One run of one named worker's program, from its last checkpoint, on a thread and a connection of its own. */
 public final class WorkerRun {
+    /** The tally that only calls after a chain's failure would raise. */
+    public static final String AFTER_A_FAILURE = "after-a-failure";
+
     private static final int ROUNDS_PER_CHECKPOINT = 7;
-    private static final int HISTOGRAM_LENGTH = 64;
     private static final long THINKING_NANOS = 10_000_000;
     private static final Set<Status> WORTH_REPEATING = EnumSet.of(Status.NO_ANSWER, Status.NOT_SENT, Status.NO_ROOM);
 
@@ -101,16 +103,35 @@ public final class WorkerRun {
                         ? Shape.arrive(job.nameOf("anonymous"), job.workers())
                         : Shape.arrive(job.nameOf("numbered"), job.workers(), number, round / 2),
                 Shape.total(stats, "round-" + round));
-        if (job.isChained()) {
-            checkTotal(round, chain(round, rest));
-        } else {
+        if (job.style() == Training.Style.ONE_BY_ONE) {
             rest.forEach(request -> call(round, request));
+        } else {
+            checkTotal(round, chain(round, rest));
+        }
+        if (job.style() == Training.Style.LARGE) {
+            breakAChain(round);
         }
     }
 
-    private static Vector histogram(long tree) {
-        return Vector.of(
-                new SplittableRandom(tree).longs(HISTOGRAM_LENGTH, 0, 1000).toArray());
+    /** The obstacle is cleared afterwards, so only its record stops a rerun's chain from going on. */
+    private void breakAChain(int round) {
+        String obstacle = "obstacle-" + number + "-" + round;
+        List<Request> requests = List.of(
+                Shape.increment("before-a-failure"),
+                Request.of("latch", obstacle, "count-down"),
+                Shape.increment(AFTER_A_FAILURE));
+        insist(() -> {
+            Exchange last = caller.chain(requests, request -> round + "/" + request.name())
+                    .getLast();
+            return last.result().status() == Status.FAILED ? last.result() : resultOf(last);
+        });
+        call(round, Request.of("latch", obstacle, "init", 1));
+    }
+
+    private Vector histogram(long tree) {
+        return Vector.of(new SplittableRandom(tree)
+                .longs(job.style().histogramLength, 0, 1000)
+                .toArray());
     }
 
     /** In the record a chain's calls overlap, so it alone would not show an arrival that came before its merge. */

@@ -1,0 +1,133 @@
+package io.muster.cli.faults;
+
+import static io.muster.cli.faults.Trial.PROGRESS;
+
+import io.muster.faults.check.Shape;
+import io.muster.faults.load.Paced;
+import io.muster.faults.load.Stampede;
+import io.muster.faults.load.Training;
+import io.muster.faults.load.WorkerRun;
+import io.muster.faults.net.Switchboard;
+import io.muster.faults.record.Caller;
+import io.muster.node.NodeStatus;
+import io.muster.simulation.model.Result;
+import io.muster.simulation.model.Vector;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Scripts for what makes rounds fast: folded merges, chains, direct writes, and backups that apply on another thread. */
+final class FastPaths {
+    private static final int WORKERS = 16;
+    /** A primary first has its group's digests compared 30 to 90 s after its election. */
+    private static final Duration UNTIL_ALL_ARE_COMPARED = Duration.ofSeconds(95);
+
+    private final Trial trial;
+    private final Stampede stampede;
+    private final Training training;
+
+    private FastPaths(Trial trial) {
+        this.trial = trial;
+        stampede = trial.under(new Stampede(trial.recorder, trial.dice.split()));
+        training = trial.under(Training.large(trial.recorder, WORKERS));
+    }
+
+    static void foldsAndChains(Trial trial) throws IOException, InterruptedException {
+        FastPaths script = new FastPaths(trial);
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            script.kill();
+            script.pause();
+            script.holdRepliesBack();
+            script.isolate();
+        }
+        script.finish();
+    }
+
+    /** No node restarts, since that would rebuild a backup's state from its log, and forget a mismatch. */
+    static void backupsAgree(Trial trial) throws IOException, InterruptedException {
+        FastPaths script = new FastPaths(trial);
+        trial.underMixedLoad();
+        for (int i = 0; i < trial.size.repeats(); i++) {
+            script.pause();
+            script.isolate();
+        }
+        script.finish();
+        trial.awaitHealthy();
+        Thread.sleep(UNTIL_ALL_ARE_COMPARED);
+        long fewest = trial.rig.view().orElseThrow().statuses().values().stream()
+                .mapToLong(NodeStatus::digestsCompared)
+                .min()
+                .orElse(0);
+        trial.figure("digests that each node compared, at least", fewest);
+        trial.expect(PROGRESS, "every node has compared digests", fewest > 0);
+    }
+
+    private void kill() throws IOException, InterruptedException {
+        Machine victim = nextVictim();
+        victim.kill();
+        rerunWorkers();
+        victim.start();
+    }
+
+    private void pause() throws IOException, InterruptedException {
+        Machine victim = nextVictim();
+        victim.pause();
+        rerunWorkers();
+        victim.resume();
+    }
+
+    private void isolate() throws InterruptedException {
+        trial.rig.isolate(nextVictim());
+        rerunWorkers();
+        trial.rig.heal();
+    }
+
+    /** Its clients send calls that have run again elsewhere, but for one that stays and lets its socket fill up. */
+    private void holdRepliesBack() throws InterruptedException {
+        Machine victim = nextVictim();
+        Caller loyal = trial.recorder.pinnedTo(victim.address());
+        loyal.call(Shape.merge(
+                "model", "all", Vector.of(trial.dice.longs(500, 0, 1L << 40).toArray())));
+        Paced reads =
+                trial.under(new Paced(List.of(loyal), List.of(Shape.total("model", "all")), 5000, trial.dice.split()));
+        trial.rig.network().cut(victim.address(), Switchboard.CLIENTS);
+        rerunWorkers();
+        trial.rig.heal();
+        reads.finish();
+    }
+
+    private Machine nextVictim() throws InterruptedException {
+        awaitRounds();
+        trial.linger(300);
+        return trial.dice.pick(trial.rig.machines());
+    }
+
+    private void awaitRounds() {
+        int reached = training.rounds();
+        trial.await(PROGRESS, "the chained run goes on", () -> training.rounds() > reached + 5);
+    }
+
+    /** For a second or two. A run that is left beside its successor puts the same merge into a fold twice. */
+    private void rerunWorkers() throws InterruptedException {
+        for (int i = 0; i < 20; i++) {
+            trial.linger(50);
+            WorkerRun earlier = training.runAgain(trial.dice.nextInt(WORKERS));
+            CompletableFuture.delayedExecutor(trial.dice.spread(1, 5000), TimeUnit.MILLISECONDS)
+                    .execute(earlier::kill);
+        }
+    }
+
+    private void finish() throws InterruptedException {
+        awaitRounds();
+        trial.finishLoads();
+        trial.figure("chained rounds", training.rounds());
+        trial.note("P2 P3", "of merges that cannot all fit, exactly those that fit succeed", stampede.wrongWaves());
+        Result followers = trial.recorder
+                .caller("auditor")
+                .call(Shape.count(WorkerRun.AFTER_A_FAILURE))
+                .result();
+        trial.expect("P3", "no call of a chain follows a failure", followers.equals(Result.ok(0)));
+    }
+}

@@ -1,0 +1,93 @@
+package io.muster.faults.load;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.muster.faults.check.Shape;
+import io.muster.faults.record.Caller;
+import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Recorder;
+import io.muster.protocol.Status;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Vector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Waves of callers that all merge into a fresh key at once, so that its primary folds them. No two have the same vector.
+ * Every third key has room for only some of them before it overflows, so that folds are refused.
+ */
+public final class Stampede implements Load {
+    /** Packed, a vector this long is large enough to be folded. */
+    static final int LENGTH = 1024;
+
+    private static final int CALLERS = 48;
+    private static final int MAPS = 8;
+    private static final long PAUSE_NANOS = 20_000_000;
+
+    private final Dice dice;
+    private final Caller reader;
+    private final List<Caller> callers;
+    private final List<Vector> vectors;
+    private final List<String> wrongWaves = new ArrayList<>();
+    private final Thread thread;
+    private volatile boolean finishing;
+
+    public Stampede(Recorder recorder, Dice dice) {
+        this.dice = dice;
+        reader = recorder.caller("stampede-reader");
+        // As probes they may be refused. Each wave's check is stricter than the one that they skip.
+        callers = Callers.connect(CALLERS, number -> recorder.caller("stampede-" + number, true, client -> client));
+        vectors = Stream.generate(() -> vector(1)).limit(CALLERS).toList();
+        thread = Thread.startVirtualThread(() -> {
+            for (int wave = 0; !finishing; wave++) {
+                play(wave);
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+        });
+    }
+
+    @Override
+    public void finish() throws InterruptedException {
+        finishing = true;
+        thread.join();
+    }
+
+    /** Once finished: the waves in which other than all that fitted were merged, and the rest told of the overflow. */
+    public List<String> wrongWaves() {
+        return wrongWaves;
+    }
+
+    private void play(int wave) {
+        String map = "stampede-" + wave % MAPS;
+        String key = "wave-" + wave;
+        long room = wave % 3 == 0 ? dice.between(1, CALLERS - 1) : CALLERS;
+        if (room < CALLERS) {
+            reader.call(Shape.merge(map, key, vector(Long.MAX_VALUE - room)));
+        }
+        List<CompletableFuture<Exchange>> merges = IntStream.range(0, CALLERS)
+                .mapToObj(i -> callers.get(i).send(Shape.merge(map, key, vectors.get(i))))
+                .toList();
+        dice.pick(merges).join();
+        reader.call(Shape.total(map, key));
+        Map<Status, Long> outcomes = merges.stream()
+                .collect(groupingBy(merge -> merge.join().result().status(), counting()));
+        if (outcomes.getOrDefault(Status.OK, 0L) != room
+                || outcomes.getOrDefault(Status.OVERFLOW, 0L) != CALLERS - room) {
+            wrongWaves.add(key + " had room for " + room + ": " + outcomes);
+        }
+        reader.call(Shape.total(map, key));
+    }
+
+    /** Of any of the widths that can be folded. */
+    private Vector vector(long first) {
+        long[] elements = dice.longs(LENGTH, 0, 1L << dice.oneOf(8, 8, 15, 31)).toArray();
+        elements[0] = first;
+        return Vector.of(elements);
+    }
+}
