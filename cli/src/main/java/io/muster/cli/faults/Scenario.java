@@ -66,7 +66,8 @@ enum Scenario {
 
     /** One of each family of faults. */
     static Set<Scenario> shortForm() {
-        return EnumSet.of(BARRIER_LAST_ARRIVAL, OLD_DISK, PAUSE, WORKERS, CUT_OFF_PRIMARY, LOST_REPLIES);
+        return EnumSet.of(
+                BARRIER_LAST_ARRIVAL, OLD_DISK, PAUSE, WORKERS, CUT_OFF_PRIMARY, LOST_REPLIES, FOLDS_AND_CHAINS);
     }
 
     String label() {
