@@ -1,43 +1,108 @@
 # Failover and planned stops
 
-Figures are the worst caller's wait under `mix` at 150,000/s, from `bench/disrupt` on a 32-core virtual machine whose host
-took up to 3% of its time. Each is one run. No call failed or was doubled in any.
+Figures are the worst caller's wait under `mix` at 150,000/s, from `bench/disrupt` on 32-core virtual machines. Unless
+stated they are single runs, and equal runs can differ by a factor of two. Many used fewer than 3 million objects, to be
+quick. No call failed or was doubled in any. "Every branch" means the compiler flags in [collector](collector.md#the-compiler).
 
-## A primary that dies
+## Where the time goes when a primary is killed
 
-| | Worst wait |
+We logged every slow call, every client's reconnection, the collector and the compiler's traps against one clock.
+
+| Milliseconds | What happens |
 |---|---|
-| Killed | 267 ms; 259 ms with 6,000 parties waiting |
-| Killed, with every branch compiled (see [collector](collector.md)) | 189 ms |
-| Silent, with 6,000 parties waiting | 781 ms |
+| 0-40 | Nothing yet: Linux frees the dead process's memory before it closes its sockets. |
+| 40-80 | 2,000 clients' sockets close, and the peers' links last. With no clients, the links closed at 44 ms. |
+| 80-105 | The election: 10 to 45 ms, in cold code on full cores. |
+| 60-140 | The clients are welcomed elsewhere. |
+| 105 on | Two nodes drain the backlog. Each throws away its compiled call path, at some 90 traps, and the compilers take half of its four cores. |
 
-The aims are 250 ms and 1 s. A survivor throws away some 80 compiled methods at its first failover, which is the part
-that is known to be avoidable. The time that the kernel takes to close a killed process's sockets was not measured.
+So the election is about a tenth of the wait. The drain is most of it: at this load, a stall costs about twice its length.
+
+| Tried | Worst wait |
+|---|---|
+| Default, 300,000 objects | 303, 335, 578 ms |
+| `PerMethodTrapLimit=1`, so that one trap spares a method further ones | 407 ms |
+| Compiler threads at nice 10 | 470 ms |
+| One C2 thread | 245 ms |
+| Every branch | 235, 273, 313 ms |
+| A million objects, in turns: default against every branch | 450, 650, 804 against 244, 608, 489 ms |
+| Later, with a core for each thread, shorter pauses and a better generator; 600,000 objects, every branch, six runs | 129-185 ms |
+| The same with one C2 thread | 107-171 ms |
+| The same build with every branch, and 3 million objects | 330 ms |
+| **Today's defaults, 3 million objects** | 260, 362, 479 ms; 199 ms with 6,000 parties waiting |
+
+The aim of 250 ms is missed in three runs of four. Every branch cost 11% of `hot` on shared connections and about 4% of `round`, so it is not the default. The next idea is
+still to show the compiler a failover while the node starts: real sockets that are reset, retries and an election.
 
 ## How much silence means death
 
-Three nodes and 1,000 workers of `round` shared two cores of a busy machine, for 20 s, three times each:
+Three nodes and 1,000 workers of `round` shared two cores of a busy machine, for 20 s. In the last three rows two processes
+also spun on those cores.
 
-| Heartbeat, limit | Needless elections | Calls a second |
-|---|---|---|
-| 100 ms, 500 ms (kept) | 0, 0, 0 | 5,500-7,400 |
-| 30 ms, 150 ms (commit 1fe72a9) | 28, 16, 28 | 1,900-5,300 |
+| Limit | Needless elections in each run |
+|---|---|
+| 500 ms, with heartbeats every 100 | 0, 0, 0 |
+| 150 ms, with heartbeats every 30 (commit 1fe72a9) | 28, 16, 28 |
+| 500 ms | 0, 0, 0, 0, 0 |
+| 300 ms, unless the primary was silent for 150 in the last 5 s (commit 1901194) | 0, 0, 0, 2, 8 |
+| The same, and unless it was silent for 240 in the last minute (kept) | None in ten runs |
 
-At 300,000 calls a second, 500 ms caused no election either. It meets the aim, so nothing between was tried.
+With a million objects, 6,000 parties waiting and every branch, the shorter limit took a silent primary's wait from 938 to
+693 ms. A resting node's heartbeats are 200 ms apart, so it keeps the whole 500.
+With the defaults and 3 million objects the wait is 661 ms, and 654 ms with 6,000 waiting; the aim is 1 s.
+
+## Partitions
+
+Three faults passed 1 s on separate machines. The first two were chains of timeouts, which the simulator shows exactly
+(`FailoverWaitsTest`).
+
+| Fault | Before | After | Change |
+|---|---|---|---|
+| A primary that cannot hear | 1,519 ms | 511 ms | It resigns after one timeout, not two. |
+| A node that only its clients can reach | 1,524 ms | 511 ms | It sends them on once no replica has answered for 400 ms, rather than beginning to count when it resigns. |
+| A silent node | 550 ms | 511 ms | Clients leave after 450 ms. |
+| Each further silent node that a client draws | 400 ms, then 800 | 100 ms | It tries the next beside it. This row is from the client's own test. Not in a cluster of three, where that would only double a storm of handshakes. |
+
+The wait of 1.2 s after a healing is put down to TCP's back-off, which the simulator lacks. Links now give up on data that
+is unacknowledged for 1.5 s, and a node gets its groups back only after 2 s. [Many machines](../docs/scale.md) has what was measured there.
 
 ## Rolling restarts
 
 A stopping node used to refuse calls at once, so its 2,000 clients all waited for new connections together. Now it serves
-them while it moves them over two seconds. They go back by themselves after 5 to 10 s, or else the last node to restart
-would be left with none. The client remembers its node, so nodes need not compare loads; but a node that is newly added
-gets only new clients.
+them while it moves them over two seconds, and they go back by themselves. The client remembers its node, so nodes need not
+compare loads; but a node that is newly added gets only new clients.
 
 | Version | Worst wait |
 |---|---|
-| Gradual moves and going back; every branch compiled | 1,242 ms |
-| A node that starts far behind also sheds clients and declines primaries until it has kept up for 2 s | 2,380 ms, in a backlog that grew steadily, as the generator's does |
-| The same, with the generator on more threads (kept) | 334 ms |
+| Gradual moves, and going back after 5 to 10 s; every branch | 1,242 ms |
+| A node that starts far behind sheds clients and declines primaries until it has kept up for 2 s | 334 ms; but **29 s** in a later run, under a profiler |
+| Clients try to go back every 2 to 4 s, and `safe-to-stop` waits for the primaries to be back; a million objects | 485 ms |
+| Catch-up yields to a busy link, and a restarted node takes no clients until it knows whether it is behind; every branch | 179 ms |
+| **Today's defaults, 3 million objects** | 192 ms |
 
-The aim of 100 ms is missed. The peaks come some 15 s after a stop, and while the next node stops: both are times when
-load lands on a node that has only just started. Its cold compiler is the suspect; that was not profiled. The next idea is
-to warm the call path before the node listens. Joining and draining under load (`disrupt resize`) were not timed.
+The 29 s was a collapse. The first node took 11 s to return, so its clients had just missed it and were waiting 10 to 20 s
+more when the second stopped. One node was left with nearly all 6,000, and its relays then spent a third of their time
+scanning the backlog for slow calls. A backlog is now scanned more rarely.
+
+We had guessed that hand-overs were the cost. They take 10 to 25 ms for all of a node's groups, so they were not spread out.
+
+## Joining and leaving
+
+A million objects and every branch.
+
+| Version | Join | Drain |
+|---|---|---|
+| At first; by mistake the new node shared the first one's cores | 667 ms | 86 ms |
+| Cores of its own, and no primaries until it has been filled | Under 60 ms | 200 ms |
+| Uploads keep to a fifth of a busy sender's thread (commit a33f782, removed: moves only took longer) | 169 ms | 210 ms |
+| That, and a young space that may shrink to 32 MB | 111 ms | 128 ms |
+
+With today's defaults and 3 million objects, the worst wait over both was 222 ms.
+
+## What is left
+
+The aim of 100 ms is missed. Nearly every remaining peak follows a pause of the collector, of 30 to 70 ms, on a node whose
+heap is growing: by the log that it keeps for a stopped peer, or by a snapshot that it receives. Such a pause took 1.5 ms for
+each megabyte that survived. With one node down, either survivor's pause stops every call. The next ideas are to keep that log
+off the heap, and to touch the heap's next pages from a background thread. The first hand-over in a process's life also
+sets off the same traps as a kill.
