@@ -27,6 +27,14 @@ also took four seconds to work off the start's backlog, against two. Parallel wo
 collection, and risk an election. G1 stays, with the second row's sizes but not its touching: its long pauses came from
 copying newly loaded objects again and again. That row's p50 did not recur; with those sizes a later run had 5.3 ms.
 
+## Pauses
+
+Under `mix`, a pause of 3-6 ms copied under 1 MB. Most of it went in scanning some 20,000 cards of old objects that calls had
+changed. `G1RSetUpdatingPauseTimePercent=1` has that done between pauses, and the young space may now grow from 96 to
+384 MB. Over five minutes most pauses took 1-3 ms, one every 3 s. `round` had medians of 51.8 and 51.2 ms with the first
+version of these settings, against 52.2 and 52.4 without. A fixed 384 MB paused for 208 ms while objects were loaded. That
+still takes 40-125 ms where the host has yet to supply the memory, and 15-35 ms where it has.
+
 ## Layout
 
 `mix`'s objects take 744 to 754 MB live, with compact headers: 401 MB of longs, 100 MB of names and keys, 96 MB of
@@ -53,3 +61,7 @@ The gain comes once for each rare path in a process's life, and the cost of a te
 So the flags are off; `MUSTER_JAVA_OPTS` turns them on. The next idea is to get both: run a snapshot and a failover on a
 small cluster in memory while the node starts, so that the profile has seen those branches. JDK 25's cache of profiles
 might do the same at build time. Neither was tried.
+
+Snapshots now [start early](images.md#when-and-how-fast), which removes their spike without the flags. The flags alone had
+not: a branch that names a class not yet loaded is left out regardless. Measured again, `hot` on 16 connections did
+1.95-2.10 million a second with them (three runs) and 2.26-2.30 without (two runs), so they stay off.

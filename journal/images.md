@@ -47,6 +47,18 @@ columns include 600,000 maps of 4 keys and 16 longs. The larger was run once, on
 Images of a state that was itself just restored were written three times as fast. Its objects lie in memory in the
 order of the walk, and the code was warm by then.
 
+## When and how fast
+
+At first every group was saved in a row once the log reached its limit, in chunks of 64 KiB and a fifth of the node
+thread. Under `mix` at 300,000/s, that was 3 s with a p99 of 30-95 ms, on all three nodes at once. Half of the segments
+that it freed were deleted, and new ones grown. The first time, it also threw away compiled code.
+
+Now saves start when the log is as large as the snapshots, and at least 64 MiB. They take 3% of the thread until the log
+is at half its limit, rising to a fifth at the limit, in chunks of 16 KiB. A steady load therefore gets a steady trickle:
+each group about every 23 s under `mix`. The compiler sees these branches while objects are still being loaded. Uploads,
+backups, splits and an idle node's saves go as fast as before. The price is more writing under a light load, up to one
+byte of snapshot for each byte of log.
+
 ## What still pauses
 
 - A split visits every client and record, because floors are copied and records go by slot: 7-12 ms for 6,000 named

@@ -1,41 +1,88 @@
 # Slow calls, long runs and large states
 
-Each figure is one run on a 32-core virtual machine. "Busy" means that other work kept all its cores full.
+Figures are from 32-core virtual machines, with three nodes on 4 cores each and the load on 16. Their hosts are shared:
+one commit had a p99 of 9 ms in one minute and 30 in another. So small changes were compared inside one run, switched
+every 0.7 s, and judged by the p99 of each tenth of a second. Anything else is a single run unless stated.
 
-## The generator was part of the tail
+## `mix` at 300,000/s: nearly met
 
-At 50,000 calls a second, latency grew steadily to seconds, whatever the cluster did. One thread paced those calls and
-wrote each to its socket, and managed about 44,000. With a thread for each 15,000, p99 fell from 1,422 ms to 5.7 ms. Earlier
-open-loop figures, those in [collector](collector.md) too, ran near that limit.
+| | Length | p50 | p99 | p99.9 | Time taken by the host |
+|---|---|---|---|---|---|
+| Before the changes below | 40 s | 10.4 ms | 164 ms | 398 ms | Slight, but other work shared the machine |
+| After | 5 minutes | 3.0 ms | 10.5 ms | 22 ms | 41 s of the cores' time, mostly in the first 100 s |
+| After, a later commit | 5 minutes | 2.8 ms | 12.5 ms | 27 ms | 77 s, mostly in the first 30 s |
+| After, with [every branch compiled](collector.md#the-compiler) | 5 minutes | 3.2 ms | 8.8 ms | 19 ms | 11 s |
 
-## `mix` at 300,000/s: missed
+The aim is 10 and 25 ms. None of the long runs had an election. The last row followed the second on one machine, whose
+memory the host had by then supplied, so its gain may not be the flags'. A run of 135 s, of which the host took 85 s of the
+cores' time, had a p99 of 67 ms. The call path also became cheaper meanwhile, which is part of the gain.
 
-| | p50 | p99 | p99.9 | Time taken by the host |
-|---|---|---|---|---|
-| First version, 14 s | 8.3 ms | 104 ms | 141 ms | 0.3% |
-| Smaller young space, every branch compiled, 14 s | 5.3 ms | 44 ms | 79 ms | 0.1% |
-| Default settings, 12 s | 33 ms | 136 ms | 207 ms | 6% |
+A scratch build logged each long sync, turn, pause and deoptimisation beside the latency, and timed each leg of a call.
 
-The aim is a p99 of 10 ms. The best single seconds had 11 to 14 ms. A node thread, three relays, the log's writer and
-the compiler share four cores, and the first snapshot adds a spike. Five minutes, and the highest rate that keeps 10 ms, were
-not run; at 150,000/s single seconds had 5 to 27 ms. Next: warm the rare branches, then make a snapshot's steps shorter.
+| What it showed | Change | Effect |
+|---|---|---|
+| The first snapshot threw away the compiled call path, and then took a fifth of the node thread for 3 s | [Snapshots start early and trickle](images.md#when-and-how-fast) | The 3 s with a p99 of 40-95 ms are gone |
+| Threads waited for a core 11-14% of the time while a fifth of it was idle | Each busy thread keeps to one core, if the node has its own | Typical p99 from 18 to 13 ms |
+| The log writer waited for a core longer than it ran | It has a slice of 0.1 ms | p50 from 4.9 to 4.3 ms, and in another run from 3.6 to 3.4 |
+| A relay scanned every place that one burst had ever used, each 10 ms | It walks only those in use | The scan had cost 22% of a core |
+| A relay that was behind read without limit but wrote 64 replies a turn | Writes keep pace with reads and with the backlog | p99 of a reply's wait from 16 to 8 ms. Once, a relay had never caught up |
+| Deleting a file held up all syncs for 7-20 ms, as ext4 discarded its blocks | Files are cut down 1 MiB at a time | Steps of 1.0-1.5 ms |
+| The generator paused for 12-170 ms, and its 16 pacers waited for cores | A fixed young space, touched first; 12 pacers, which sleep at least 0.15 ms | Pauses of 2-3 ms. Lateness still counts as latency |
+| [Nodes' pauses](collector.md#pauses) were mostly scans of changed old objects | Scanned between pauses | Mostly 1-3 ms, from 3-6 |
+
+Tried and dropped:
+
+- Compilers, the collector's helpers and the snapshot writer at nice 5 (e5e405a, removed in 6466c5e). `mix` showed no gain,
+  and a fresh cluster did 400-470,000 calls a second on `hot` against 500-580,000, as compiling took longer.
+- Making relays nicer than the log writer lowered p50 by a tenth, and p99 not at all.
+- A short slice for the node thread and relays; four batches in flight; syncs at least 1.2 ms apart (p50 from 1.8 to 2.7 ms).
+- Reno in place of these machines' default, BBR: 6% less processor time in one pair of runs, and no better p99.
+- ZGC in the generator: a tenth more processor time, and a worse p99.
+
+What is left: relays are 60-70% busy, so a stall of 5 ms takes 10 more to drain. Six threads share four cores. Two thirds
+of a relay's time is the kernel's, and an eighth of it sends bare acknowledgements, which TCP does when two calls arrive
+before a reply. Next: keep the log writer and the backups' thread on the node thread's core. Each took a seventh off p99
+at 350,000/s, but `round` and `hot` need that core, so it should depend on the load.
+
+## The highest rate: missed
+
+At 400,000/s, 15 s had a p50 of 3.6 ms and a p99 of 17 ms. At 500,000/s they had 5.5 and 27 ms, with nodes 93% busy and
+the generator 83%. So the highest rate with a p99 of 10 ms is about 300,000/s. In one run of three at 400,000/s, the
+backlog from the start was still there after 28 s: it kept the young space at its least, 48 MB, and collections took 39 ms.
+That least size is now 96 MB; whether that is enough is not known.
+
+## The first seconds
+
+At 400,000/s from a standing start, the seconds' p99s were 234, 146, 71, 48, 41, 41, 29, 20 and 14 ms. The compilers
+take a core on each node and several in the generator for the first two or three. Nothing was changed for this, and 6,000
+connections arriving within a second were not timed by themselves. JDK 25's cache of profiles is the next idea.
 
 ## Beside large merges and a slow disk
 
-`mix` at 50,000/s on 300,000 objects, for 4 s: p99 was 5.7 ms alone, 6.0 ms with one node's syncs delayed by 50 ms, and
-31 ms beside 93 MB/s of 1 MiB merges. The last misses the aim of twice. It was not profiled. Small entries share the log's
-syncs and the node thread with large ones, so the next idea is to sync large entries in a file of their own.
+`mix` at 50,000/s on 300,000 objects, for 8 s after a warm-up of 8 s:
 
-## Long runs (busy)
+| | p50 | p99 | Alone, just before: p50 | p99 |
+|---|---|---|---|---|
+| Beside 152 MB/s of 1 MiB merges | 2.4 ms | 7.2 ms | 1.3 ms | 6.7 ms |
+| Beside 143 MB/s | 2.1 ms | 7.0 ms | 1.1 ms | 6.2 ms |
+| One backup's syncs delayed by 50 ms; 146 were | 1.2 ms | 8.6 ms | 1.0 ms | 8.3 ms |
+
+That meets the aim of twice, but partly because p99 alone is high. Beside the merges it was once 31 ms. It was 29 ms in a
+run whose two pacers fell behind, so there is now one for each 12,500 calls a second, and 261 ms in one on a busy machine
+with a profiler attached.
+
+## Long runs, on a busy machine
 
 - `churn` for 24 minutes, 1.45 million clients: from the second minute the live heap stayed within 283-292 MB, and the
   disk went up and down below 612 MB. After the drop the heap was 10 MB.
 - Ten runs of `mix` on 300,000 objects, each dropped: the heap after each rose from 13 to 19 MB, and by 1 MB over the last
   four. The disk rose to 268 MB, about the size of the eight spare log files.
+- That is no leak. Over 24 smaller runs on one node it went from 12.3 to 13.2 MB in six, and to 13.7 in the rest. Class
+  histograms put the growth in the relays' tables of calls, which keep up to 16,384 places each from their largest burst.
 
 ## Large states
 
-- 3 million objects: 754 MB live, and 5.5 s from starting three killed nodes to an answer.
+- 3 million objects: 754 MB live, and 5.5 s from starting three killed nodes to an answer; 4.6 s with trickling snapshots.
 - 30 million objects (busy, heaps of 18 GB): 6,975 MB live, 100,000 calls a second with no election, restart in 33 s.
 - A map of 1 GiB (busy): filled in 17 s. A wiped node was refilled in 17 s, while one caller's merges waited 47 ms at worst.
 - `bench methods` (busy): no method's time grew faster than its data. A `put` took 1.4 ms with 1 key and 1.6 ms with

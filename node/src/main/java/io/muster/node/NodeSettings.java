@@ -11,7 +11,7 @@ import io.muster.state.GroupStates;
  * @param keptLogBytes log kept in memory for backups that are behind; past it they get a snapshot
  * @param queuedBytes calls that one relay, or one group's primary, may have under way
  * @param deferredEntryBytes a backup gathers entries up to this, or for a tick, before it wakes the thread that applies them
- * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots, before they are renewed
+ * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots; saves start earlier
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
  * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
