@@ -141,12 +141,13 @@
       <!-- To share out test classes, Maven must be able to load them itself. Each keeps about four cores busy. -->
       <id>side-by-side</id>
       <activation><jdk>[25,)</jdk></activation>
+      <properties><it.forks>0.25C</it.forks></properties>
       <build>
         <pluginManagement>
           <plugins>
             <plugin>
               <artifactId>maven-failsafe-plugin</artifactId>
-              <configuration><forkCount>0.25C</forkCount><reuseForks>false</reuseForks></configuration>
+              <configuration><forkCount>${it.forks}</forkCount><reuseForks>false</reuseForks></configuration>
             </plugin>
           </plugins>
         </pluginManagement>
