@@ -64,7 +64,8 @@ Three faults passed 1 s on separate machines. The first two were chains of timeo
 | Each further silent node that a client draws | 400 ms, then 800 | 100 ms | It tries the next beside it. This row is from the client's own test. Not in a cluster of three, where that would only double a storm of handshakes. |
 
 The wait of 1.2 s after a healing is put down to TCP's back-off, which the simulator lacks. Links now give up on data that
-is unacknowledged for 1.5 s, and a node gets its groups back only after 2 s. [Many machines](../docs/scale.md) has what was measured there.
+is unacknowledged for 1.5 s, and a node gets its groups back only after 2 s.
+None of the three was run again on separate machines, so that last cure is untested.
 
 ## Rolling restarts
 
