@@ -1,7 +1,7 @@
 # Slow calls, long runs and large states
 
 Figures are from 32-core virtual machines, with three nodes on 4 cores each and the load on 16. Their hosts are shared:
-one commit had a p99 of 9 ms in one minute and 30 in another. So small changes were compared inside one run, switched
+one commit had a p99 of 12 ms on one machine and 25 on a busier one. So small changes were compared inside one run, switched
 every 0.7 s, and judged by the p99 of each tenth of a second. Anything else is a single run unless stated.
 
 ## `mix` at 300,000/s: nearly met
@@ -29,6 +29,10 @@ A scratch build logged each long sync, turn, pause and deoptimisation beside the
 | Deleting a file held up all syncs for 7-20 ms, as ext4 discarded its blocks | Files are cut down 1 MiB at a time | Steps of 1.0-1.5 ms |
 | The generator paused for 12-170 ms, and its 16 pacers waited for cores | A fixed young space, touched first; 12 pacers, which sleep at least 0.15 ms | Pauses of 2-3 ms. Lateness still counts as latency |
 | [Nodes' pauses](collector.md#pauses) were mostly scans of changed old objects | Scanned between pauses | Mostly 1-3 ms, from 3-6 |
+
+Keeping threads to their cores has a price under a light load: at 50,000/s the typical p99 rose from 3.7 to 5.4 ms, probably
+because a relay can no longer leave a core that another thread has taken. Confining a thread only while it is busy should
+give both, and was not built.
 
 Tried and dropped:
 
@@ -67,7 +71,7 @@ connections arriving within a second were not timed by themselves. JDK 25's cach
 | Beside 143 MB/s | 2.1 ms | 7.0 ms | 1.1 ms | 6.2 ms |
 | One backup's syncs delayed by 50 ms; 146 were | 1.2 ms | 8.6 ms | 1.0 ms | 8.3 ms |
 
-That meets the aim of twice, but partly because p99 alone is high. Beside the merges it was once 31 ms. It was 29 ms in a
+That meets the aim of twice, but partly because p99 alone is high, as said above. Beside the merges it was once 31 ms. It was 29 ms in a
 run whose two pacers fell behind, so there is now one for each 12,500 calls a second, and 261 ms in one on a busy machine
 with a profiler attached.
 
