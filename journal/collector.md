@@ -49,7 +49,7 @@ first snapshot, or the first failover, throws away the compiled call path just w
 
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` makes it compile every branch:
 
-| | Default (kept) | Every branch |
+| | Only those seen | Every branch (kept) |
 |---|---|---|
 | Deoptimisations on a survivor in the 3 s after a kill | 81 | 7 |
 | Worst wait at that kill, `mix` at 150,000/s | 267 ms | 189 ms |
@@ -58,10 +58,14 @@ first snapshot, or the first failover, throws away the compiled call path just w
 | `hot` on 16 connections | 1.23 million/s | 1.10 million/s |
 
 The gain comes once for each rare path in a process's life, and the cost of a tenth is paid on every call of the main job.
-So the flags are off; `MUSTER_JAVA_OPTS` turns them on. The next idea is to get both: run a snapshot and a failover on a
+So the flags were at first left off. The next idea is to get both: run a snapshot and a failover on a
 small cluster in memory while the node starts, so that the profile has seen those branches. JDK 25's cache of profiles
 might do the same at build time. Neither was tried.
 
 Snapshots now [start early](images.md#when-and-how-fast), which removes their spike without the flags. The flags alone had
 not: a branch that names a class not yet loaded is left out regardless. Measured again, `hot` on 16 connections did
-1.95-2.10 million a second with them (three runs) and 2.26-2.30 without (two runs), so they stay off.
+1.95-2.10 million a second with them (three runs) and 2.26-2.30 without (two runs).
+
+They are now on. Chains gave `round` room, and it no longer shows a loss: 57-59 ms against 55-68 in three pairs. A
+[killed primary](failover.md) cost a p99 of 82-119 ms against 177-279, and the stall after a failure matters more to a
+training run than the last tenth of throughput on shared connections.

@@ -29,9 +29,10 @@ So the election is about a tenth of the wait. The drain is most of it: at this l
 | Later, with a core for each thread, shorter pauses and a better generator; 600,000 objects, every branch, six runs | 129-185 ms |
 | The same with one C2 thread | 107-171 ms |
 | The same build with every branch, and 3 million objects | 330 ms |
-| **Today's defaults, 3 million objects** | 260, 362, 479 ms; 199 ms with 6,000 parties waiting |
+| 3 million objects, without every branch | 260, 362, 479 ms; 199 ms with 6,000 parties waiting |
 
-The aim of 250 ms is missed in three runs of four. Every branch cost 11% of `hot` on shared connections and about 4% of `round`, so it is not the default. The next idea is
+Without every branch the aim of 250 ms was missed in three runs of four, so it is now the default, at a cost of 11% of `hot` on
+shared connections. `docs/performance.md` has the result. To save that cost, the next idea is
 still to show the compiler a failover while the node starts: real sockets that are reset, retries and an election.
 
 ## How much silence means death
@@ -49,7 +50,7 @@ also spun on those cores.
 
 With a million objects, 6,000 parties waiting and every branch, the shorter limit took a silent primary's wait from 938 to
 693 ms. A resting node's heartbeats are 200 ms apart, so it keeps the whole 500.
-With the defaults and 3 million objects the wait is 661 ms, and 654 ms with 6,000 waiting; the aim is 1 s.
+Without every branch and with 3 million objects the wait is 661 ms, and 654 ms with 6,000 waiting; the aim is 1 s.
 
 ## Partitions
 
@@ -79,7 +80,7 @@ compare loads; but a node that is newly added gets only new clients.
 | A node that starts far behind sheds clients and declines primaries until it has kept up for 2 s | 334 ms; but **29 s** in a later run, under a profiler |
 | Clients try to go back every 2 to 4 s, and `safe-to-stop` waits for the primaries to be back; a million objects | 485 ms |
 | Catch-up yields to a busy link, and a restarted node takes no clients until it knows whether it is behind; every branch | 179 ms |
-| **Today's defaults, 3 million objects** | 192 ms |
+| 3 million objects, without every branch | 192 ms |
 
 The 29 s was a collapse. The first node took 11 s to return, so its clients had just missed it and were waiting 10 to 20 s
 more when the second stopped. One node was left with nearly all 6,000, and its relays then spent a third of their time
@@ -98,7 +99,7 @@ A million objects and every branch.
 | Uploads keep to a fifth of a busy sender's thread (commit a33f782, removed: moves only took longer) | 169 ms | 210 ms |
 | That, and a young space that may shrink to 32 MB | 111 ms | 128 ms |
 
-With today's defaults and 3 million objects, the worst wait over both was 222 ms.
+With 3 million objects and without every branch, the worst wait over both was 222 ms.
 
 ## What is left
 
