@@ -166,3 +166,61 @@ as a skip or an excess. These are not:
 | Quick compiler (de5dacf) | No check changed, and tests that need a small heap still set their own. |
 | Fixed property seeds (84d9533) | The same tries and assertions, but builds no longer explore new cases. |
 | Placement (ee2d26e) | Tighter than the 16 peers before it. For three like zones, 13 is still looser than the first bound of 10. |
+
+## After chains, folds and the backups' thread
+
+Someone who wrote none of these compared the promises with the suite again, and found three gaps.
+
+| Gap | Added |
+|---|---|
+| No scenario that breaks nodes aimed at folds: workers' histograms pack to 128 bytes, and folds begin at 512. | `folds-and-chains`, also in the short suite (18 s on two cores) |
+| No chain broke while nodes failed, and no process was killed or frozen in one. | That, and `chained-processes` |
+| "Digests never differ" said nothing in most scenarios: they are first compared 30-90 s after an election. | `backups-agree`, which waits and demands comparisons |
+
+Nodes do not count folds, so a report cannot show that any happened. Bugs planted in a copy of the product do, with one run each:
+
+| Planted | Caught by |
+|---|---|
+| A fold ignores its members' records | Two nodes exited |
+| A refused fold tells all its members `OVERFLOW` | Exactly those that fit succeed |
+| A chain goes on after `FAILED` | No call follows a failure; the search |
+| The rest of a partly written reply starts at the wrong offset | A wrong total |
+| The backups' thread skips one run in 500 | Digests, and four rules of the record |
+
+The whole suite then ran once, on 2e939c1 with seed 908473544: **38 passed, none failed or was skipped, and 16,095,238 calls
+were recorded, with no wrong answer.** It took six minutes on 30 cores beside other work, and the load average ended at 257.
+
+| Scenarios | Worst wait in ms |
+|---|---|
+| `kill`; `pause`; `rolling-restart` | 1,077; 1,938; 919 |
+| `hot-counter`, at 37,300 calls a second: kills; silence | 955; 1,358 |
+| `partitions`; `folds-and-chains` | 1,467; 745 |
+| Growing and shrinking: without kills; with | 1,139; 1,412 |
+| Overload | 7,619 |
+| Harmed disks, where the script itself stops service | 24,977 |
+
+`bench/disrupt` ran once for each event with 6,000 workers, on the same commit and busy machine. `mix` had 3 million objects,
+`--record` and `--parked 6000`, and sent all of its 300,000 calls a second. No call failed and no answer was wrong.
+
+| Event | `round`: seed, rounds, worst wait | `mix`: seed, calls recorded, worst wait |
+|---|---|---|
+| `kill` | 1265491853, 61, 337 ms | 1320943997, 12,644,964, 818 ms |
+| `silence` | 974079840, 70, 676 ms | 1311266966, 13,521,833, 1,293 ms |
+| `roll` | 881178954, 768, 465 ms | 2009630035, 33,331,622, 450 ms |
+
+| Change to a test since f4dcaae | Verdict |
+|---|---|
+| Chaining teams in the usual load and in `workers` | Stricter. The earlier teams and their mistreatment are unchanged. |
+| `hot-counter`'s rate | A reported figure; no check changed. |
+| Oversized Redis transaction | Stricter: each reply is checked, and the effect still is. |
+| A newcomer's lost mark (`MovingStoriesTest`) | The old test demanded the unsafe behaviour. Its successor and two in `ReplicaTest` are as strict. |
+| `TOO_LARGE` on a retry | Follows the new rule, which holds: a relay refuses by size alone. The opposite case is tested for named clients only. |
+| Silence of 450 ms; a dead junction in 600 ms; `ImagesTest` eight times as large; one more kind of message | Tighter, or grown with the product. |
+| The simulator's map model knows overflow and wrong lengths | Stricter: such an error must be the right one. |
+| New draws in the simulator | No check is looser. Seeds that once failed now tell other stories, as after any change. |
+| `RepliesTest`: two bursts in place of four | Less load, but the race that they met by chance now has a test that forces it. |
+| The test of threads' niceness | Removed with the feature. |
+| Compiler flags, class archives, two classes at once | No check changed. Races between threads are left to the full suite, whose nodes use the optimizing compiler. |
+
+Nobody but their author has read the three new scenarios. What the suite still leaves to other tests is listed in
+[the promises](../docs/promises.md#the-checks).
