@@ -95,6 +95,9 @@ such a caller, which is still less than etcd's.
 
 ## What is left
 
+These profiles are from a busy host. On a calm one every system, the peers too, ran up to twice as fast, and the ratios moved
+our way; we take that to mean that much of the time below is waiting for memory.
+
 - **`hot` and `spread` against echo.** The relays are 95% busy at 15 µs a call, and four fifths of that is the kernel. Echo
   spends 13 µs and has twelve cores for it, where we have nine: the fourth of each node orders, logs and applies. Echo also
   writes to a socket just after reading it, while it is in the cache, and we write a commit later. Nine cores at 13 µs would

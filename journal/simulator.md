@@ -67,6 +67,7 @@ flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults
 | fc9d8d7 | 100,000 from 1,000,000 | 2, both for lack of progress: 1004793 and 1067464 |
 | 818bd7e | 102,000 from 2,000,000 | 3, all the late pause |
 | 4d5c523 | 102,000 from 3,000,000 | 0 |
+| 100d914, with chains, folds and the backups' thread | 100,000 from 5,000,000 | 0 |
 
 None of the five was a wrong answer. Each has a fix in the table above and a scripted test, because a seed tells another
-story once the code changes. The last run took under three minutes on six machines of 8 cores.
+story once the code changes. Such a run takes seven minutes on 26 cores.
