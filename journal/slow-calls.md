@@ -4,7 +4,7 @@ Figures are from 32-core virtual machines, with three nodes on 4 cores each and 
 one commit had a p99 of 12 ms on one machine and 25 on a busier one. So small changes were compared inside one run, switched
 every 0.7 s, and judged by the p99 of each tenth of a second. Anything else is a single run unless stated.
 
-## `mix` at 300,000/s: nearly met
+## `mix` at 300,000/s: missed, narrowly at best
 
 | | Length | p50 | p99 | p99.9 | Time taken by the host |
 |---|---|---|---|---|---|
@@ -12,8 +12,9 @@ every 0.7 s, and judged by the p99 of each tenth of a second. Anything else is a
 | After | 5 minutes | 3.0 ms | 10.5 ms | 22 ms | 41 s of the cores' time, mostly in the first 100 s |
 | After, a later commit | 5 minutes | 2.8 ms | 12.5 ms | 27 ms | 77 s, mostly in the first 30 s |
 | After, with [every branch compiled](collector.md#the-compiler) | 5 minutes | 3.2 ms | 8.8 ms | 19 ms | 11 s |
+| The same, which is now the default, on another machine | 5 minutes | 4.3 ms | 27 ms | 51 ms | Not recorded |
 
-The aim is 10 and 25 ms. None of the long runs had an election. The last row followed the second on one machine, whose
+The aim is 10 and 25 ms. None of the long runs had an election. The run with 8.8 ms followed the one with 12.5 on one machine, whose
 memory the host had by then supplied, so its gain may not be the flags'. A run of 135 s, of which the host took 85 s of the
 cores' time, had a p99 of 67 ms. The call path also became cheaper meanwhile, which is part of the gain.
 
