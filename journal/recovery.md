@@ -57,3 +57,11 @@ opens an era. A story reproduced the symptom with the second force a second late
 the survivor in the second era, so the survivor discarded its copy, and the second replica waited for ever to copy from it. A forced
 replica now drops the word of a witness that has lost its data. A fetch from a later era, which could have erased the only copy
 in the same way, is ignored.
+
+## Still open in a forced recovery
+
+This is from reading the code, and has not been reproduced. A forced replica that still holds data answers a peer's inquiry with
+a term of the new era. If its own forced inquiry to that peer was lost, the peer takes that answer for being superseded and
+discards its copy, which may be the newer one. So a force can lose calls that a running replica held. Ignoring every testimony
+of a later era would close this, but a removed replica learns of its removal from one. Next: script it in the simulator, and
+have a testimony say whether its sender is still recovering.
