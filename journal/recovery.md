@@ -32,8 +32,9 @@ Decisions on the way:
 - **A mere process restart** keeps trust. The replica's record names the disk's lineage, which the store keeps only while
   a mark in memory-backed storage proves the disk current. One comparison makes every replica suspect at once, with no
   writes. See `log.md`.
-- **Forced recovery** jumps the term into a new era (its top bits). A replica that missed the jump discards its data
-  when it hears of it. So "a committed entry is never replaced" stays a hard invariant that stops the node.
+- **Forced recovery** is the same recovery with other witnesses: the replicas that were running, which the operator's command
+  names. At its end the term jumps into a new era (its top bits). A replica discards its data when a log of a later era
+  contradicts what it has committed. So within an era "a committed entry is never replaced" stays a hard invariant that stops the node.
 
 ## What failed
 
@@ -55,13 +56,45 @@ admission, the learner clears the mark and answers once that is durable, and onl
 On starved cores, one group stayed without a primary after `force-recovery`. The command forces each replica in turn, and each
 opens an era. A story reproduced the symptom with the second force a second late: the first replica, refilled by then, spoke to
 the survivor in the second era, so the survivor discarded its copy, and the second replica waited for ever to copy from it. A forced
-replica now drops the word of a witness that has lost its data. A fetch from a later era, which could have erased the only copy
-in the same way, is ignored.
+replica now drops the word of a witness that has lost its data. The next section removes the cause.
 
-## Still open in a forced recovery
+## What a forced recovery lost
 
-This is from reading the code, and has not been reproduced. A forced replica that still holds data answers a peer's inquiry with
-a term of the new era. If its own forced inquiry to that peer was lost, the peer takes that answer for being superseded and
-discards its copy, which may be the newer one. So a force can lose calls that a running replica held. Ignoring every testimony
-of a later era would close this, but a removed replica learns of its removal from one. Next: script it in the simulator, and
-have a testimony say whether its sender is still recovering.
+A force must keep all that the running replicas hold. As first built it did not. It opened an era at once, told its peers in a
+special inquiry, and listened for a second. A replica that heard of the era in any other way took itself to be left out and
+discarded its data, except for a growing list of messages that were ignored. Reading the code suggested one more such message.
+Scripts (`ForcedRecoveryTest`) then lost a call in four ways:
+
+| How | Why |
+|---|---|
+| One forced inquiry is lost | The forced replica's testimony carries the era to the newer copy. This was the suspected one. |
+| A link is down for over a second | The forced replica goes on without a replica that is running. |
+| A witness stands for election | Its pre-vote carries the era to a peer that the inquiry has not reached. |
+| Only a learner has the call | Learners were not asked. |
+
+A fifth script showed that a late snapshot from before the force would be accepted over newer entries. No simulator seed had ever
+forced a recovery. `RandomForcedRecoveryTest` does, among lost, late and repeated packets, cuts and restarts, and 12 of its first
+100 seeds lost calls that a running replica held.
+
+We had meant to let a testimony say whether its sender is still recovering. That mends only the first row. Two changes remove the
+causes instead:
+
+- **No clock decides who is running.** The command names the nodes that reported a replica, and a forced replica waits for each.
+  The price: if one dies meanwhile, the operator must force again.
+- **A term proves nothing; only a log does.** Any message may carry a new era, and none is ignored. A replica discards its data only
+  when the leader's log, or a more advanced one, has another entry where it has committed one. So an absent replica that was merely
+  behind now keeps its data. Until its commit is in the leader's era, a backup acknowledges no more of it than the leader has
+  committed. Memberships from a log of an earlier era are not believed, as the force may have undone them.
+
+A wrong guess: a forced replica that heard from every voter after all seemed to need no new era. Two seeds in 8,000, each with one
+wiped disk and one old one, then used a term twice. Every force now ends in an era, and 10,000 seeds pass.
+
+Two cases needed a second force, and both were reproduced. A child that was forced while still empty forgot that when its split
+was applied; a replica now inherits the force of the one it replaces. And a group that a stale map lacked was not listed as stuck.
+A force is not on disk, and a child may appear only once its parent serves, so the command repeats itself until the groups serve.
+
+Still open, from reading only:
+
+- Eras are counted, so two forces with no replica in common can open the same one. If a replica from the first then returns,
+  nothing tells it that it was left out.
+- A force can undo a split. The child's replica on an absent node is not told so when it returns.

@@ -2,9 +2,11 @@ package io.muster.cli;
 
 import io.muster.client.Muster;
 import io.muster.placement.ClusterHealth;
-import io.muster.placement.Member;
 import io.muster.protocol.Operation;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +20,12 @@ import picocli.CommandLine.Parameters;
                     + "nodes or disks cannot be brought back."
         })
 final class ForceRecoveryCommand implements Runnable {
+    private static final Duration FOLLOW_FOR = Duration.ofSeconds(30);
+    private static final Duration PAUSE = Duration.ofMillis(500);
+
+    /** A group that has just got a primary may be about to commit a split, whose child is stuck in turn. */
+    private static final int CALM_SURVEYS = 2;
+
     @Parameters(paramLabel = "GROUP", description = "Stuck groups, as `status` shows them.")
     private List<Integer> groups = List.of();
 
@@ -30,6 +38,12 @@ final class ForceRecoveryCommand implements Runnable {
     @Mixin
     private final SurveyOptions options = new SurveyOptions();
 
+    private final Set<Integer> runningNodes = new HashSet<>();
+    private final Set<Integer> forced = new HashSet<>();
+    private final Set<String> printed = new HashSet<>();
+    private List<Integer> stuck = List.of();
+    private int calmSurveys;
+
     @Override
     public void run() {
         if (all != groups.isEmpty()) {
@@ -40,33 +54,67 @@ final class ForceRecoveryCommand implements Runnable {
         }
         Survey survey = options.survey();
         ClusterView view = survey.take();
-        List<Integer> stuck = view.health().stuckGroups().stream()
-                .map(ClusterHealth.StuckGroup::group)
-                .toList();
+        stuck = stuckIn(view);
         if (stuck.isEmpty() || !stuck.containsAll(groups)) {
             throw CommandFailure.refused("only a stuck group can be forced, and the stuck groups are " + stuck);
         }
-        List<Integer> unmoved = (all ? stuck : groups)
-                .stream().filter(group -> !force(group, view, survey)).toList();
-        if (!unmoved.isEmpty()) {
-            throw CommandFailure.refused(
-                    "no running replica of " + unmoved + " is waiting to recover; see `muster status`");
+        forceStuckGroups(view, survey);
+        if (forced.isEmpty() || !Patience.await(FOLLOW_FOR, PAUSE, () -> followUp(survey))) {
+            reportStillStuck();
         }
     }
 
-    private static boolean force(int group, ClusterView view, Survey survey) {
-        List<Integer> voters = view.health().votersOf(group);
-        boolean forced = false;
-        for (Member member : view.map().members()) {
-            if (voters.contains(member.id()) && view.statuses().containsKey(member.id())) {
-                try (Muster node = survey.clientOf(member.address())) {
-                    if (Boolean.TRUE.equals(node.call(Operation.NODE_TYPE, "self", "force-recovery", group))) {
-                        System.out.println("Forced the recovery of group " + group + " on " + member.address() + ".");
-                        forced = true;
-                    }
-                }
+    /**
+     * Forces the replicas that have restarted, or did not exist a moment ago. A survey that misses a running node is not
+     * acted on, or that node would lose its data for being slow.
+     */
+    private boolean followUp(Survey survey) {
+        survey.tryTake()
+                .filter(view -> view.statuses().keySet().containsAll(runningNodes))
+                .ifPresent(view -> forceStuckGroups(view, survey));
+        return calmSurveys == CALM_SURVEYS;
+    }
+
+    private void forceStuckGroups(ClusterView view, Survey survey) {
+        ClusterHealth health = view.health();
+        stuck = stuckIn(view).stream()
+                .filter(group -> all || groups.contains(group))
+                .toList();
+        calmSurveys = stuck.isEmpty() ? calmSurveys + 1 : 0;
+        runningNodes.addAll(view.statuses().keySet());
+        for (int group : stuck) {
+            List<Integer> holders = health.holdersOf(group);
+            List<Integer> voters =
+                    holders.stream().filter(health.votersOf(group)::contains).toList();
+            view.addressesOf(voters).forEach(address -> force(group, holders, address, survey));
+        }
+    }
+
+    private void force(int group, List<Integer> holders, String address, Survey survey) {
+        try (Muster node = survey.clientOf(address)) {
+            Object done = node.call(Operation.NODE_TYPE, "self", "force-recovery", group, holders);
+            String line = "Forced the recovery of group " + group + " on " + address + ".";
+            if (Boolean.TRUE.equals(done) && printed.add(line)) {
+                forced.add(group);
+                System.out.println(line);
             }
         }
-        return forced;
+    }
+
+    private void reportStillStuck() {
+        List<Integer> unmoved =
+                stuck.stream().filter(group -> !forced.contains(group)).toList();
+        if (!unmoved.isEmpty()) {
+            throw CommandFailure.refused(
+                    "no running replica of " + unmoved + " is waiting to recover; see `muster status`");
+        } else if (!stuck.isEmpty()) {
+            System.out.println("Groups " + stuck + " do not serve yet; see `muster status`.");
+        }
+    }
+
+    private static List<Integer> stuckIn(ClusterView view) {
+        return view.health().stuckGroups().stream()
+                .map(ClusterHealth.StuckGroup::group)
+                .toList();
     }
 }

@@ -9,9 +9,16 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 final class NodeMethods {
+    private static final String FORCE_USAGE =
+            "force-recovery takes a group's number, and a list of the running nodes that hold it";
+
     private final Node node;
     private final Groups groups;
 
@@ -50,10 +57,19 @@ final class NodeMethods {
     }
 
     private byte[] forceRecovery(ByteReader arguments) {
-        if (!(Values.read(arguments) instanceof Long id) || id != id.intValue()) {
-            throw new MalformedException("force-recovery takes a group's number");
+        int id = numberIn(Values.read(arguments));
+        if (!arguments.hasMore() || !(Values.read(arguments) instanceof List<?> nodes)) {
+            throw new MalformedException(FORCE_USAGE);
         }
-        Group group = groups.find(id.intValue());
-        return Values.result(group != null && group.forceRecovery());
+        Set<Integer> running = nodes.stream().map(NodeMethods::numberIn).collect(Collectors.toSet());
+        Group group = groups.find(id);
+        return Values.result(group != null && group.forceRecovery(running));
+    }
+
+    private static int numberIn(@Nullable Object value) {
+        if (!(value instanceof Long number) || number < 0 || number > Integer.MAX_VALUE) {
+            throw new MalformedException(FORCE_USAGE);
+        }
+        return number.intValue();
     }
 }

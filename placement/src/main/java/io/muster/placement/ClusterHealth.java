@@ -85,10 +85,16 @@ public final class ClusterHealth {
                 .orElseGet(() -> map.nodesOf(group));
     }
 
+    /** The running nodes that have a replica of the group, voters or not. */
+    public List<Integer> holdersOf(int group) {
+        return List.copyOf(replicasOf(group).keySet());
+    }
+
+    /** The replicas know of a split before the map does, and for good while the directory is stuck too. */
     public List<StuckGroup> stuckGroups() {
-        return map.groups().stream()
-                .filter(group -> primaryOf(group.id()) < 0)
-                .map(group -> explain(group.id()))
+        return replicasByGroup.keySet().stream()
+                .filter(group -> primaryOf(group) < 0 && !votersOf(group).isEmpty())
+                .map(this::explain)
                 .toList();
     }
 

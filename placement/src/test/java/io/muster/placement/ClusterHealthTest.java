@@ -65,6 +65,16 @@ class ClusterHealthTest {
         assertThat(health.stuckGroups().getFirst().advice()).startsWith("host-0:7400, host-1:7400 lost their data");
     }
 
+    @Test
+    void d5_aStuckGroupIsNamedEvenIfTheMapHasNotHeardOfItsSplit() {
+        Group parent = map.groupOwning(0);
+        Group child = Group.founded(parent.end() / 2, parent.end(), parent.target(), 1);
+        List<ReplicaReport> replicas = List.of(report(child, -1, List.of(2), false));
+
+        assertThat(ClusterHealth.of(map, Map.of(0, replicas, 1, replicas)).stuckGroups())
+                .anyMatch(stuck -> stuck.group() == child.id() && stuck.advice().contains("force-recovery"));
+    }
+
     private List<ReplicaReport> serving() {
         return map.groups().stream()
                 .map(group -> report(group, group.preferredPrimary(), List.of(), false))

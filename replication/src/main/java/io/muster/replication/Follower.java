@@ -96,9 +96,15 @@ final class Follower {
         send(true, ackedIndex, urgent);
     }
 
-    /** Committed entries are the same in every leader's log, so they match without being compared. */
+    /**
+     * Committed entries are the same in every leader's log, so they match without being compared. After a force they may
+     * not be, which the leader's next message shows, so until then nothing is claimed that could commit an entry.
+     */
     private long durableMatch() {
-        return Math.min(state.durableIndex(), Math.max(matchedIndex, state.commit()));
+        long commit = state.commit();
+        boolean sameEra = Eras.of(state.log.termAt(commit)) == Eras.of(state.term());
+        return Math.min(
+                state.durableIndex(), Math.max(matchedIndex, sameEra ? commit : Math.min(commit, leaderCommit)));
     }
 
     private void send(boolean accepted, long index, boolean urgent) {

@@ -72,13 +72,17 @@ public sealed interface Message {
      * Asks for a {@link Testimony}.
      *
      * @param asVoter the sender takes the receiver for a voter, which must answer even if it has no such replica
-     * @param forced the operator has accepted the risk, and {@code term} opens a new era
      */
-    record Inquiry(long term, long life, long membershipVersion, boolean asVoter, boolean forced) implements Message {}
+    record Inquiry(long term, long life, long membershipVersion, boolean asVoter) implements Message {}
 
     /** What a replica holds. {@code life} is the inquirer's, so an answer to an earlier run is never used. */
     record Testimony(long term, long life, Position last, boolean lost, Membership committed, Membership latest)
-            implements Message {}
+            implements Message {
+        /** Whether its memberships come from a log that a force may have undone. */
+        boolean isOfEraBefore(long era) {
+            return last.index() > 0 && Eras.of(last) < era;
+        }
+    }
 
     /** A recovering replica with no leader asks the most advanced one for its entries after an index. */
     record Fetch(long term, long life, long afterIndex) implements Message {}

@@ -58,7 +58,7 @@ public final class MessageCodec {
                         .i64(m.life())
                         .varint(m.membershipVersion())
                         .bool(m.asVoter())
-                        .bool(m.forced());
+                        .u8(0);
             case Testimony m -> {
                 m.last().write(out.u8(TESTIMONY).i64(m.life()));
                 m.committed().write(out.bool(m.lost()));
@@ -104,7 +104,11 @@ public final class MessageCodec {
             case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
             case TAKE_OVER -> new TakeOver(term);
             case ADMISSION -> new Admission(term, in.i64());
-            case INQUIRY -> new Inquiry(term, in.i64(), in.varint(), in.bool(), in.bool());
+            case INQUIRY -> {
+                Inquiry inquiry = new Inquiry(term, in.i64(), in.varint(), in.bool());
+                in.u8(); // Spare, but nodes of an earlier build send and expect it.
+                yield inquiry;
+            }
             case TESTIMONY ->
                 new Testimony(term, in.i64(), Position.read(in), in.bool(), Membership.read(in), Membership.read(in));
             case FETCH -> new Fetch(term, in.i64(), in.varint());

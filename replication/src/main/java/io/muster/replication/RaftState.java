@@ -154,6 +154,25 @@ final class RaftState {
         return index;
     }
 
+    /**
+     * Gives up this replica's data, and returns true, if part of a log of a later era contradicts what is committed
+     * here. That log must be the leader's, or more advanced than this one. Nothing less is proof: a term alone does not
+     * show that anyone has gone on without this data.
+     */
+    boolean giveWayTo(long theirTerm, Position previous, List<Entry> entries) {
+        long committedTerm = log.termAt(commit);
+        if (Eras.of(theirTerm) <= Eras.of(committedTerm) || previous.index() > commit) {
+            return false;
+        }
+        int overlap = (int) Math.min(entries.size(), commit - previous.index());
+        long theirs = overlap == 0 ? previous.term() : entries.get(overlap - 1).term();
+        boolean contradicts = previous.index() + overlap == commit ? theirs != committedTerm : theirs > committedTerm;
+        if (contradicts) {
+            host.superseded(term);
+        }
+        return contradicts;
+    }
+
     /** Moves to a snapshot whose adoption has just been written. */
     void install(Position position, Membership membership) {
 

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a replica whose disk may be old or empty safe to count again (D1-D5). Whatever an earlier life promised, some
@@ -19,22 +20,25 @@ import java.util.stream.Stream;
 final class Recovery {
     private static final long ASK_EVERY_MILLIS = 100;
 
-    /** How long a forced recovery listens before it goes on with the witnesses it has. */
-    private static final long FORCED_WAIT_MILLIS = 1000;
+    /** A replica that a force did not name is still copied from, unless it falls silent for this long. */
+    private static final long UNNAMED_SILENCE_MILLIS = 1000;
 
     private final RaftState state;
     private final Map<Integer, Testimony> testimonies = new TreeMap<>();
+    private final Map<Integer, Long> heardAt = new TreeMap<>();
     private final Map<Integer, Membership> proposed = new TreeMap<>();
     private final Set<Integer> acquaintances = new TreeSet<>();
     private Membership committed = Membership.UNKNOWN;
+    private long membershipEra;
     private long nextAskAt;
-    private long forcedAt = -1;
+    private @Nullable Set<Integer> forcedWith;
     private int donor = Replica.NOBODY;
     private long copiedIndex;
     private long nextFetchAt;
 
     Recovery(RaftState state) {
         this.state = state;
+        learnMemberships(state.self, testimony(state, state.life));
     }
 
     /** The log's end is the one in memory: an entry that is not yet durable may have been acknowledged elsewhere. */
@@ -55,23 +59,31 @@ final class Recovery {
         }
     }
 
-    void force() {
-        forcedAt = state.host.now();
+    void force(Set<Integer> running) {
+        forcedWith = new TreeSet<>(running);
+        forcedWith.remove(state.self);
         nextAskAt = 0;
-        askIfDue(); // Before anything else of the new era reaches the witnesses.
+    }
+
+    /** The replicas whose word is enough, or null unless forced. */
+    @Nullable
+    Set<Integer> forcedWith() {
+        return forcedWith;
     }
 
     void onTestimony(int from, Testimony testimony) {
-        if (testimony.life() != state.life) {
+        Position last = testimony.last();
+        if (testimony.life() != state.life
+                || (state.log.last().isBefore(last) && state.giveWayTo(last.term(), last, List.of()))) {
             return;
         }
         Set<Integer> asked = witnesses();
-        if (forcedAt >= 0 && testimony.lost()) {
+        if (forcedWith != null && testimony.lost()) {
             testimonies.remove(from); // What it once had can no longer be copied from it, and the loss is accepted.
         }
         testimonies.merge(from, testimony, Recovery::moreUseful);
-        proposed.put(from, testimony.latest());
-        learnCommitted(testimony.committed());
+        heardAt.put(from, state.host.now());
+        learnMemberships(from, testimony);
         if (!asked.containsAll(witnesses())) {
             nextAskAt = 0;
         }
@@ -82,8 +94,9 @@ final class Recovery {
         if (state.log.membership().admittedLife() == state.life) {
             return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
         }
-        learnCommitted(state.committedMembership());
+        learnMemberships(state.self, testimony(state, state.life));
         askIfDue();
+        forgetAbsentWitnesses();
         if (!hasEnoughWitnesses()) {
             return false;
         }
@@ -104,9 +117,8 @@ final class Recovery {
 
     /** The voters whose word is still needed, or who must be refilled first. */
     List<Integer> waitingFor() {
-        List<Integer> silent = witnesses().stream()
-                .filter(node -> !testimonies.containsKey(node))
-                .toList();
+        List<Integer> silent = (forcedWith == null ? witnesses() : forcedWith)
+                .stream().filter(node -> !testimonies.containsKey(node)).toList();
         return !silent.isEmpty() || hasEnoughWitnesses()
                 ? silent
                 : witnesses().stream().filter(this::isLost).toList();
@@ -114,7 +126,10 @@ final class Recovery {
 
     /** Only a log at least as advanced may replace entries here, so none that was committed is lost. */
     void onCopy(int from, Copy copy) {
-        if (from != donor || copy.life() != state.life || copy.last().isBefore(state.log.last())) {
+        if (from != donor
+                || copy.life() != state.life
+                || copy.last().isBefore(state.log.last())
+                || state.giveWayTo(copy.last().term(), copy.previous(), copy.entries())) {
             return;
         }
         if (!state.log.holds(copy.previous())) {
@@ -173,15 +188,29 @@ final class Recovery {
         }
         nextAskAt = state.host.now() + ASK_EVERY_MILLIS;
         boolean knowsVoters = committed.version() > 0;
-        for (int node : knowsVoters ? witnesses() : acquaintances) {
-            state.host.send(
-                    node, new Inquiry(state.term(), state.life, committed.version(), knowsVoters, forcedAt >= 0));
+        Set<Integer> nodes = new TreeSet<>(knowsVoters ? witnesses() : acquaintances);
+        if (forcedWith != null) {
+            nodes.addAll(forcedWith);
+        }
+        for (int node : nodes) {
+            state.host.send(node, new Inquiry(state.term(), state.life, committed.version(), knowsVoters));
+        }
+    }
+
+    private void forgetAbsentWitnesses() {
+        Set<Integer> running = forcedWith;
+        if (running != null) {
+            heardAt.forEach((node, at) -> {
+                if (!running.contains(node) && state.host.now() - at > UNNAMED_SILENCE_MILLIS) {
+                    testimonies.remove(node);
+                }
+            });
         }
     }
 
     private boolean hasEnoughWitnesses() {
-        if (forcedAt >= 0) {
-            return state.host.now() - forcedAt >= FORCED_WAIT_MILLIS;
+        if (forcedWith != null) {
+            return testimonies.keySet().containsAll(forcedWith);
         }
         return committed.version() > 0
                 && testimonies.keySet().containsAll(witnesses())
@@ -195,16 +224,26 @@ final class Recovery {
         return node == state.self ? state.isLost() : testimony != null && testimony.lost();
     }
 
-    private void learnCommitted(Membership membership) {
-        if (membership.version() > committed.version()) {
-            committed = membership;
+    /** Only the logs of the latest era count, since a force may undo changes of members. */
+    private void learnMemberships(int from, Testimony testimony) {
+        if (testimony.isOfEraBefore(membershipEra)) {
+            return;
+        }
+        if (Eras.of(testimony.last()) > membershipEra) {
+            membershipEra = Eras.of(testimony.last());
+            committed = Membership.UNKNOWN;
+            proposed.clear();
+        }
+        proposed.put(from, testimony.latest());
+        if (testimony.committed().version() > committed.version()) {
+            committed = testimony.committed();
         }
     }
 
     /** The newest committed membership, and any later one that may be in force somewhere. */
     private Stream<Membership> memberships() {
-        Stream<Membership> known = Stream.concat(Stream.of(state.log.membership()), proposed.values().stream());
-        return Stream.concat(Stream.of(committed), known.filter(one -> one.version() > committed.version()));
+        return Stream.concat(
+                Stream.of(committed), proposed.values().stream().filter(one -> one.version() > committed.version()));
     }
 
     private Set<Integer> witnesses() {

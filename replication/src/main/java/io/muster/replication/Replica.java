@@ -13,6 +13,7 @@ import io.muster.replication.Message.Testimony;
 import io.muster.replication.Message.Vote;
 import io.muster.replication.Message.VoteRequest;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
     public static final int NOBODY = -1;
-
-    /** A term's bits above these count forced recoveries: its era. */
-    private static final int ERA_SHIFT = 40;
 
     private static final long HOUSEKEEPING_MILLIS = 1000;
 
@@ -97,13 +95,7 @@ public final class Replica {
     }
 
     public void receive(int from, Message message) {
-        if (isBehindEraOf(message.term()) && mayComeBeforeRecovery(message)) {
-            return; // Its sender may not have gone on without this replica's data, and a forced inquiry may be on the
-            // way.
-        }
-        if (!observeTerm(message.term(), message instanceof Inquiry inquiry && inquiry.forced())) {
-            return;
-        }
+        observeTerm(message.term());
         if (recovery != null) {
             recovery.meet(from);
         }
@@ -138,32 +130,16 @@ public final class Replica {
         leadIfElected();
     }
 
-    private static boolean mayComeBeforeRecovery(Message message) {
-        return message instanceof Vote
-                || message instanceof Fetch
-                || (message instanceof Inquiry inquiry && !inquiry.forced())
-                || (message instanceof Testimony testimony && testimony.lost());
-    }
-
-    private boolean isBehindEraOf(long term) {
-        return term >>> ERA_SHIFT > term() >>> ERA_SHIFT && state.log.lastIndex() > 0;
-    }
-
-    /** Returns false if the term shows that this replica's data has to go. */
-    private boolean observeTerm(long term, boolean forced) {
+    /** A message or a snapshot has come from a replica in this term. */
+    public void observeTerm(long term) {
         if (term <= term()) {
-            return true;
-        }
-        if (isBehindEraOf(term) && !forced) {
-            host.superseded(term);
-            return false;
+            return;
         }
         state.enterTerm(term);
         election.withdraw();
         if (leaderId() != NOBODY) {
             loseLeader(NOBODY);
         }
-        return true;
     }
 
     public void tick() {
@@ -196,6 +172,9 @@ public final class Replica {
     public void advance() {
         state.noticeSync();
         if (recovery != null && recovery.step(follower != null)) {
+            if (recovery.forcedWith() != null) {
+                observeTerm(Eras.firstTermAfter(term())); // Only now is every running replica's era known.
+            }
             recovery = null;
             state.trust();
             election.standSoon(NOBODY);
@@ -236,19 +215,16 @@ public final class Replica {
         election.awaitCandidate();
     }
 
-    /** Takes note of a snapshot's sender's term, which no entry in it exceeds. False if this replica has to go. */
-    public boolean admitsSnapshotFrom(long senderTerm) {
-        return observeTerm(senderTerm, false);
-    }
-
     /** Writes the commit index down, so that a restart replays this far by itself. */
     public void saveCommit() {
         state.saveCommit();
     }
 
-    /** Whether a snapshot at this position would bring the replica forward. */
+    /** Whether a snapshot at this position would bring the replica forward, and not back to what a force undid. */
     public boolean wantsSnapshot(Position position) {
-        return leader == null && position.index() > commit();
+        return leader == null
+                && position.index() > commit()
+                && (Eras.of(position) >= Eras.of(state.log.last()) || holds(position));
     }
 
     /** Whether the entries after a snapshot's position are still good. */
@@ -266,14 +242,23 @@ public final class Replica {
         state.install(position, membership);
     }
 
-    /** Recovers without the witnesses that do not answer, at the risk of losing what only they hold. */
-    public boolean forceRecovery() {
-        if (recovery == null) {
-            return false;
+    /**
+     * Recovers with the word of the running replicas alone, at the risk of losing what only others hold. It waits for
+     * each of them however long that takes, or until it is forced again. Returns false if it is not recovering.
+     */
+    public boolean forceRecovery(Set<Integer> running) {
+        if (recovery != null) {
+            recovery.force(running);
         }
-        observeTerm(((term() >>> ERA_SHIFT) + 1) << ERA_SHIFT, true);
-        recovery.force();
-        return true;
+        return recovery != null;
+    }
+
+    /** The operator forced the node's replica of the group, whichever object stands for it. */
+    public void inheritForce(Replica replaced) {
+        Set<Integer> running = replaced.recovery == null ? null : replaced.recovery.forcedWith();
+        if (running != null) {
+            forceRecovery(running);
+        }
     }
 
     /**
@@ -293,6 +278,9 @@ public final class Replica {
             return;
         }
         invariant(leader == null, "a term has one leader", term(), from);
+        if (state.giveWayTo(append.term(), append.previous(), append.entries())) {
+            return;
+        }
         if (follower == null) {
             follower = new Follower(state, from);
             election.onLeaderFound();
@@ -313,16 +301,25 @@ public final class Replica {
 
     private void onTestimony(int from, Testimony testimony) {
         Membership committed = testimony.committed();
-        long known = Math.max(newestMembershipSeen, state.log.membership().version());
-        boolean newer = committed.version() > known || (committed.version() == known && leaderId() == NOBODY);
-        if (newer
-                && committed.version() > 0
+        if (committed.version() > 0
                 && !committed.has(state.self)
-                && !testimony.latest().has(state.self)) {
+                && !testimony.latest().has(state.self)
+                && hasNewerMembership(testimony)) {
             host.removed(committed);
         } else if (recovery != null) {
             recovery.onTestimony(from, testimony);
         }
+    }
+
+    /** Versions compare only within an era, since a force may undo changes of members. */
+    private boolean hasNewerMembership(Testimony testimony) {
+        if (testimony.isOfEraBefore(Eras.of(term()))) {
+            return false;
+        }
+        long version = testimony.committed().version();
+        long known = Math.max(newestMembershipSeen, state.log.membership().version());
+        boolean laterEra = state.log.lastIndex() > 0 && Eras.of(testimony.last()) > Eras.of(state.log.last());
+        return version > known || (leaderId() == NOBODY && (version == known || laterEra));
     }
 
     /** It also makes an empty replica on a voter that has none, without which there may never be a majority. */
@@ -332,8 +329,8 @@ public final class Replica {
         Stream.concat(membership.everyone().stream(), host.plannedNodes().stream())
                 .distinct()
                 .filter(node -> node != state.self)
-                .forEach(node -> host.send(
-                        node, new Inquiry(term(), state.life, committed.version(), committed.isVoter(node), false)));
+                .forEach(node ->
+                        host.send(node, new Inquiry(term(), state.life, committed.version(), committed.isVoter(node))));
     }
 
     /** Slightly sooner than this replica's own timeout, so that the first backup to stand is not turned down. */

@@ -49,6 +49,6 @@ public interface ReplicaHost {
     /** The group has committed this membership, which leaves this replica out. */
     void removed(Membership proof);
 
-    /** The others were forced to recover without this replica, so its data may contradict theirs and must go. */
+    /** The others were forced to recover without this replica, and its data contradicts theirs, so it must go. */
     void superseded(long term);
 }

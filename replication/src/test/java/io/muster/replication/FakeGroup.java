@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -118,7 +119,7 @@ final class FakeGroup {
                     List.copyOf(sender.entries.subList(0, (int) (position.index() - Position.BIRTH.index())));
             return () -> {
                 entries = new ArrayList<>(covered);
-                replica.admitsSnapshotFrom(position.term());
+                replica.observeTerm(position.term());
                 replica.install(position, membership);
             };
         }
@@ -148,6 +149,13 @@ final class FakeGroup {
                 pausedMillis += now - since;
                 replica = frozen;
             };
+        }
+
+        void forceRecovery() {
+            replica.forceRecovery(hosts.stream()
+                    .filter(host -> host.replica != null)
+                    .map(host -> host.id)
+                    .collect(Collectors.toSet()));
         }
 
         void propose(int value) {
@@ -249,6 +257,10 @@ final class FakeGroup {
         @Override
         public void superseded(long term) {
             superseded = true;
+            Replica discarded = replica;
+            putBack(new Disk(HardState.empty(term), List.of()));
+            restartProcess();
+            replica.inheritForce(discarded);
         }
     }
 }

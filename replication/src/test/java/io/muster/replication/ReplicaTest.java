@@ -122,16 +122,22 @@ class ReplicaTest {
         assertThat(group.leaders()).isEmpty();
         assertThat(b.replica.waitingFor()).containsExactly(c.id);
 
-        b.replica.forceRecovery();
+        b.forceRecovery();
         group.run(5000);
         assertThat(group.hosts).allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
     }
 
     @Test
     void aReplicaThatMissedAForcedRecoveryGivesUpItsData() {
+        FakeGroup.Disk old = b.copyDisk();
+        c.stop();
+        commit(a, 7);
+        group.run(1000);
         a.stop();
+        b.putBack(old);
         b.start();
-        b.replica.forceRecovery();
+        c.restartProcess();
+        b.forceRecovery();
         group.run(3000);
         assertThat(group.leaders()).hasSize(1);
         a.restartProcess();

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,9 +105,9 @@ public final class Group {
         asPrimary(leading -> leading.split(slot));
     }
 
-    public boolean forceRecovery() {
+    public boolean forceRecovery(Set<Integer> running) {
         groups.activate(this);
-        return replica.forceRecovery();
+        return replica.forceRecovery(running);
     }
 
     public ReplicaReport report() {

@@ -279,6 +279,9 @@ public final class Groups {
         GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState);
         services.store().saveRecord(id, record.encode());
         Group child = add(id, record, new Log(Position.BIRTH, membership), state, false);
+        if (early != null) {
+            child.replica.inheritForce(early.replica);
+        }
         parent.dependants.add(child);
         if (parent.replica.leader() != null) {
             child.replica.standNow();
@@ -309,7 +312,7 @@ public final class Groups {
         if (!group.isPinned()) {
             LOG.error("Group {}: discarding this replica, because {}", id, reason);
             retire(group);
-            addEmpty(id, HardState.empty(term));
+            addEmpty(id, HardState.empty(term)).replica.inheritForce(group.replica);
             services.store().erase(id);
         }
     }

@@ -93,10 +93,11 @@ final class Snapshots {
         long number = in.varint();
         byte[] chunk = in.blob();
         Group group = groups.find(id);
-        if (group == null || !group.replica.admitsSnapshotFrom(term)) {
+        if (group == null) {
             Download.acknowledge(services.peers(), from, id, transfer, Download.ALL_TAKEN);
             return;
         }
+        group.replica.observeTerm(term);
         groups.activate(group);
         Download download = downloadOf(group);
         if (number == 0

@@ -56,7 +56,8 @@ public final class Operator {
         cluster.audit().forget();
         SimulatedClient client = cluster.connect(
                 "operator", cluster.builder().addresses(machine.address()).pinned(), null);
-        return client.follow(client.muster().callAsync(Operation.NODE_TYPE, "any", "force-recovery", group));
+        List<Integer> running = cluster.health().holdersOf(group);
+        return client.follow(client.muster().callAsync(Operation.NODE_TYPE, "any", "force-recovery", group, running));
     }
 
     public void createNamespace(String name, Consumer<Namespace> then) {
