@@ -93,6 +93,9 @@ Two cases needed a second force, and both were reproduced. A child that was forc
 was applied; a replica now inherits the force of the one it replaces. And a group that a stale map lacked was not listed as stuck.
 A force is not on disk, and a child may appear only once its parent serves, so the command repeats itself until the groups serve.
 
+`LocalClusterIT`'s two wiped nodes, which had failed once on starved cores, then passed ten runs of ten on two cores shared with two
+busy loops. The cause of that failure is still unproven.
+
 Still open, from reading only:
 
 - Eras are counted, so two forces with no replica in common can open the same one. If a replica from the first then returns,
