@@ -26,13 +26,11 @@ final class CallRuns {
     private final Envelope[] calls = new Envelope[RUN];
 
     /** The entry that begins just before each call, if one does. */
-    private final @Nullable Beginning[] beginnings = new Beginning[RUN + 1];
+    private final Commands.@Nullable Calls[] beginnings = new Commands.Calls[RUN + 1];
 
     private int count;
     private int total;
     private boolean full;
-
-    private record Beginning(long elapsedMillis, long clusterTime, boolean full) {}
 
     CallRuns() {
         Arrays.setAll(calls, _ -> new Envelope());
@@ -45,8 +43,9 @@ final class CallRuns {
             if (beginnings[count] != null) {
                 runParsed(state, replies);
             }
-            ByteReader in = entry.body();
-            beginnings[count] = new Beginning(in.varint(), in.varint(), in.bool());
+            Commands.Calls beginning = Commands.Calls.read(entry);
+            beginnings[count] = beginning;
+            ByteReader in = beginning.envelopes();
             parse(state, in.array(), in.position(), in.remaining(), replies);
         }
         runParsed(state, replies);
@@ -101,11 +100,11 @@ final class CallRuns {
     }
 
     private void beginEntryAt(int index, GroupState state, Replies replies) {
-        Beginning beginning = beginnings[index];
+        Commands.Calls beginning = beginnings[index];
         if (beginning != null) {
             beginnings[index] = null;
-            full = beginning.full;
-            state.advance(beginning.elapsedMillis, beginning.clusterTime, replies);
+            full = beginning.full();
+            state.advance(beginning.elapsedMillis(), beginning.clusterTime(), replies);
         }
     }
 

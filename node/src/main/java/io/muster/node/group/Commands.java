@@ -32,13 +32,12 @@ final class Commands {
         return command;
     }
 
-    /** The envelopes of a {@link #CALLS} entry. */
-    static ByteReader envelopesOf(Entry calls) {
-        ByteReader in = calls.body();
-        in.varint();
-        in.varint();
-        in.bool();
-        return in;
+    /** A {@link #CALLS} entry, read as far as its envelopes. */
+    record Calls(long elapsedMillis, long clusterTime, boolean full, ByteReader envelopes) {
+        static Calls read(Entry entry) {
+            ByteReader in = entry.body();
+            return new Calls(in.varint(), in.varint(), in.bool(), in);
+        }
     }
 
     static byte[] split(int slot) {

@@ -292,7 +292,7 @@ public final class Group {
 
     private void applyCalls(Entry entry) {
         groups.loneCaller.onCall(
-                Envelopes.loneOrigin(Commands.envelopesOf(entry)),
+                Envelopes.loneOrigin(Commands.Calls.read(entry).envelopes()),
                 services.clock().now());
         LazyState lazy = lazyState();
         if (primary != null) {
