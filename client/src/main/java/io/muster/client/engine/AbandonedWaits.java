@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Status;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * equal request takes one over, or its result if that has come.
  */
 final class AbandonedWaits {
-    private final Map<ByteBuffer, Deque<Wait>> byOperation = new HashMap<>();
+    private final Map<Payload, Deque<Wait>> byOperation = new HashMap<>();
 
     /** The result is null while the call is under way. */
     static final class Wait {
@@ -28,14 +27,12 @@ final class AbandonedWaits {
     }
 
     void add(Call call) {
-        byOperation
-                .computeIfAbsent(ByteBuffer.wrap(call.operation), key -> new ArrayDeque<>(1))
-                .add(new Wait(call));
+        byOperation.computeIfAbsent(call.payload, key -> new ArrayDeque<>(1)).add(new Wait(call));
     }
 
     /** A wait that withdrew leaves nothing to resume. */
     void answered(Call call, Result result) {
-        byOperation.computeIfPresent(ByteBuffer.wrap(call.operation), (key, waits) -> {
+        byOperation.computeIfPresent(call.payload, (key, waits) -> {
             for (Wait wait : waits) {
                 if (wait.call == call) {
                     wait.result = result;
@@ -47,14 +44,13 @@ final class AbandonedWaits {
     }
 
     @Nullable
-    Wait take(byte[] operation) {
-        ByteBuffer key = ByteBuffer.wrap(operation);
-        Deque<Wait> waits = byOperation.isEmpty() ? null : byOperation.get(key);
+    Wait take(Payload operation) {
+        Deque<Wait> waits = byOperation.isEmpty() ? null : byOperation.get(operation);
         if (waits == null) {
             return null;
         }
         if (waits.size() == 1) {
-            byOperation.remove(key);
+            byOperation.remove(operation);
         }
         return waits.remove();
     }

@@ -5,9 +5,6 @@ import static io.muster.client.engine.Time.NEVER;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.Frames;
-import io.muster.protocol.LittleEndian;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A call as the cluster knows it. It can outlive the request that began it, and be taken up by another. */
@@ -32,10 +29,7 @@ final class Call {
 
     final Identity identity;
     final Request.Kind kind;
-    final byte[] operation;
-    /** In place of the operation. */
-    final @Nullable Chain chain;
-
+    final Payload payload;
     final boolean system;
     private final byte @Nullable [] step;
 
@@ -61,28 +55,14 @@ final class Call {
     Call(Identity identity, Request<?> request) {
         this.identity = identity;
         kind = request.kind;
-        operation = request.operation;
-        chain = request.chain;
+        payload = request.payload;
         system = request.system;
         step = request.options.step();
         sequence = request.options.sequence();
     }
 
     long weight() {
-        return (chain == null ? operation.length : chain.bytes()) + BOOKKEEPING_BYTES;
-    }
-
-    /** How many of a named client's numbers it takes. */
-    int numbers() {
-        return chain == null ? 1 : chain.length();
-    }
-
-    boolean isRepeatedBy(Request<?> other) {
-        return chain == null ? Arrays.equals(operation, other.operation) : chain.hasSameOperations(other.chain);
-    }
-
-    String describe() {
-        return chain == null ? Operations.describe(operation) : "a chain at " + Operations.describe(chain.current());
+        return payload.bytes() + BOOKKEEPING_BYTES;
     }
 
     boolean mayHaveHappened() {
@@ -103,33 +83,10 @@ final class Call {
     }
 
     byte[] frame(long namespace, ProgramOrder program, long now) {
-        if (chain != null) {
-            return chainFrame(chain, namespace, program, now);
-        }
-        ByteWriter scratch = new ByteWriter(); // A new one is in the cache, and one kept for each client is not.
-        Frames.begin(scratch, Frames.CALL);
-        writeHeader(
-                scratch.varint(requestId), system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, sequence, now);
-        byte[] frame = Arrays.copyOf(scratch.array(), scratch.size() + operation.length);
-        System.arraycopy(operation, 0, frame, scratch.size(), operation.length);
-        LittleEndian.putInt(frame, 0, frame.length - Integer.BYTES);
-        return frame;
+        return payload.frame(this, system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
     }
 
-    private byte[] chainFrame(Chain calls, long namespace, ProgramOrder program, long now) {
-        ByteWriter out = new ByteWriter(calls.bytes() + calls.length() * (program.name().length + 32));
-        int begun = Frames.begin(out, Frames.CHAIN);
-        out.varint(requestId);
-        for (int i = calls.done(); i < calls.length(); i++) {
-            int link = out.beginSection();
-            writeHeader(out, namespace, program, sequence + i, now);
-            out.raw(calls.operation(i)).endSection(link);
-        }
-        out.endSection(begun);
-        return out.toArray();
-    }
-
-    private void writeHeader(ByteWriter out, long namespace, ProgramOrder program, long number, long now) {
+    void writeHeader(ByteWriter out, long namespace, ProgramOrder program, long number, long now) {
         int flags = retry ? CallHeader.RETRY : 0;
         long limit =
                 waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;

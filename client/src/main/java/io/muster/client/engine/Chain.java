@@ -1,5 +1,7 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,7 +12,10 @@ import org.jspecify.annotations.Nullable;
  * How far a chain has got. The engine treats it as one call that has several numbers, so it is sent, repeated and given
  * up as a whole, always from its first operation that has no result.
  */
-final class Chain {
+final class Chain implements Payload {
+    /** More than a call's header takes, apart from the client's name. */
+    private static final int HEADER_BYTES = 48;
+
     private final byte[][] operations;
     private final List<@Nullable Object> results;
 
@@ -19,43 +24,67 @@ final class Chain {
         results = new ArrayList<>(operations.length);
     }
 
-    int length() {
+    @Override
+    public int length() {
         return operations.length;
     }
 
-    int done() {
-        return results.size();
-    }
-
-    byte[] operation(int index) {
-        return operations[index];
-    }
-
-    /** The one that is under way, or has failed. */
-    byte[] current() {
-        return operations[done()];
-    }
-
-    int bytes() {
-        int bytes = 0;
+    @Override
+    public long bytes() {
+        long bytes = 0;
         for (byte[] operation : operations) {
             bytes += operation.length;
         }
         return bytes;
     }
 
-    boolean hasSameOperations(@Nullable Chain other) {
-        return other != null && Arrays.deepEquals(operations, other.operations);
+    long bytesWithHeaders(int clientNameBytes) {
+        return bytes() + (long) length() * (HEADER_BYTES + clientNameBytes);
     }
 
-    /** Takes the current operation's result, and says whether more follow. */
-    boolean advance(@Nullable Object result) {
+    @Override
+    public byte[] current() {
+        return operations[results.size()];
+    }
+
+    @Override
+    public boolean advance(@Nullable Object result) {
         results.add(result);
-        return done() < length();
+        return results.size() < length();
     }
 
     /** A copy, since a chain that was given up goes on when it is repeated. */
-    List<@Nullable Object> results() {
+    @Override
+    public List<@Nullable Object> results() {
         return Collections.unmodifiableList(new ArrayList<>(results));
+    }
+
+    @Override
+    public String describe() {
+        return "a chain at " + Operations.describe(current());
+    }
+
+    @Override
+    public byte[] frame(Call call, long namespace, ProgramOrder program, long now) {
+        ByteWriter out = new ByteWriter(Math.toIntExact(bytesWithHeaders(program.name().length)));
+        int begun = Frames.begin(out, Frames.CHAIN);
+        out.varint(call.requestId);
+        for (int i = results.size(); i < length(); i++) {
+            int link = out.beginSection();
+            call.writeHeader(out, namespace, program, call.sequence + i, now);
+            out.raw(operations[i]).endSection(link);
+        }
+        out.endSection(begun);
+        return out.toArray();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Chain chain && Arrays.deepEquals(operations, chain.operations);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.deepHashCode(operations);
     }
 }

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a chain's requests, on one thread, and makes of them the one request that the engine gets. */
 public final class ChainBuilder {
-    /** More than a call's header takes, apart from the client's name. */
-    private static final int HEADER_BYTES = 48;
-
     private final Engine engine;
     private final CallOptions options;
     private final List<Request<?>> links = new ArrayList<>();
@@ -44,24 +41,23 @@ public final class ChainBuilder {
         Kind kind = Kind.CHANGE;
         byte[][] operations = new byte[links.size()][];
         RuntimeException refusal = null;
-        long bytes = 0;
         for (int i = 0; i < operations.length; i++) {
             Request<?> link = links.get(i);
             link.collected = false;
-            operations[i] = link.operation;
-            bytes += link.operation.length + HEADER_BYTES + engine.clientNameBytes();
+            operations[i] = link.payload.current();
             kind = link.kind == Kind.WAIT ? Kind.WAIT : kind;
             refusal = refusal == null ? link.failure : refusal;
         }
-        Request<T> request = Request.chain(engine, options, kind, links, new Chain(operations), result);
-        request.failure = refusal == null ? sizeRefusal(bytes) : refusal;
+        Chain chain = new Chain(operations);
+        Request<T> request = new ChainRequest<>(engine, options, kind, links, chain, result);
+        request.failure = refusal == null ? sizeRefusal(chain.bytesWithHeaders(engine.clientNameBytes())) : refusal;
         return request;
     }
 
     /** The code that was making the calls threw, so none is sent. */
     public void abandon(Throwable cause) {
         ended = true;
-        links.forEach(link -> link.failAsLink(cause));
+        links.forEach(link -> link.failWithdrawn(cause));
     }
 
     private @Nullable DidNotHappenException sizeRefusal(long bytes) {

@@ -39,7 +39,7 @@ final class Ledger {
     }
 
     void answered(Call call, Result result) {
-        if (call.chain != null && result.status() == Status.OK && call.chain.advance(result.value())) {
+        if (result.status() == Status.OK && call.payload.advance(result.value())) {
             return;
         }
         Request<?> request = call.request;
@@ -53,7 +53,7 @@ final class Ledger {
         if (request == null) {
             abandoned.answered(call, result);
         } else {
-            detach(request, call);
+            request.detachFrom(call);
             finish(request, result.value(), failure);
         }
     }
@@ -64,7 +64,7 @@ final class Ledger {
         if (call == null) {
             return false;
         }
-        detach(request, call);
+        request.detachFrom(call);
         if (call.identity == Identity.GENERATED && call.kind.waits() && call.mayHaveHappened()) {
             abandoned.add(call);
         } else {
@@ -80,7 +80,7 @@ final class Ledger {
         if (call == null) {
             return;
         }
-        String what = call.kind == Kind.READY ? "connecting" : call.describe();
+        String what = call.kind == Kind.READY ? "connecting" : call.payload.describe();
         boolean named = call.identity == Identity.PROGRAM_ORDER || call.identity == Identity.EXPLICIT;
         RuntimeException failure = named || call.mayHaveHappened()
                 ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
@@ -119,7 +119,7 @@ final class Ledger {
     private void attach(Request<?> request, long now) {
         Identity identity = identityOf(request);
         AbandonedWaits.Wait wait =
-                identity == Identity.GENERATED && request.kind.waits() ? abandoned.take(request.operation) : null;
+                identity == Identity.GENERATED && request.kind.waits() ? abandoned.take(request.payload) : null;
         if (wait != null && wait.result != null) {
             finish(request, wait.result.value(), wait.result.failure(wait.call));
             return;
@@ -148,7 +148,7 @@ final class Ledger {
         if (request.kind == Kind.UNRECORDED || request.kind == Kind.READY) {
             return Identity.NONE;
         }
-        if (request.chain != null) {
+        if (request instanceof ChainRequest) {
             program.requireName("a chain");
         }
         if (request.options.isExplicit()) {
@@ -178,14 +178,6 @@ final class Ledger {
         } else if (call.kind == Kind.RESUME) {
             program.resumed(value);
         }
-    }
-
-    private static void detach(Request<?> request, Call call) {
-        if (call.chain != null) {
-            request.linkResults = call.chain.results();
-        }
-        request.call = null;
-        call.request = null;
     }
 
     private void finish(Request<?> request, @Nullable Object value, @Nullable RuntimeException failure) {

@@ -61,14 +61,14 @@ final class ProgramOrder {
     Call checkpoint(Request<?> request) {
         requireQuiet("checkpoint");
         long own = unsettled.isEmpty() ? next : unsettled.firstKey();
-        request.operation = checkpointOperation("save", own + 1, request.operation);
+        request.payload = checkpointOperation("save", own + 1, request.payload.current());
         return number(request);
     }
 
     /** The read has no number: how often a worker resumed must not shift its calls. */
     Call resume(Request<?> request) {
         requireQuiet("resume");
-        request.operation = checkpointOperation("get");
+        request.payload = checkpointOperation("get");
         resuming = true;
         return new Call(Call.Identity.NONE, request);
     }
@@ -98,13 +98,13 @@ final class ProgramOrder {
     private Call fresh(Request<?> request) {
         Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
         call.sequence = next;
-        next += call.numbers();
+        next += call.payload.length();
         return call;
     }
 
     private Call repeated(Request<?> request) {
         for (Call call : unsettled.values()) {
-            if (call.isRepeatedBy(request)) {
+            if (call.payload.equals(request.payload)) {
                 unsettled.remove(call.sequence);
                 return call;
             }
@@ -112,7 +112,7 @@ final class ProgramOrder {
         throw new DidNotHappenException(
                 Status.CONFLICT,
                 "call " + unsettled.firstKey() + " of client " + name + ", "
-                        + unsettled.firstEntry().getValue().describe()
+                        + unsettled.firstEntry().getValue().payload.describe()
                         + ", has no recorded outcome: make that call again before any other, or start the worker again");
     }
 
@@ -123,7 +123,7 @@ final class ProgramOrder {
         }
     }
 
-    private byte[] checkpointOperation(String method, Object... arguments) {
-        return Operations.encode("checkpoint", "$checkpoint/" + name, method, arguments);
+    private Payload checkpointOperation(String method, Object... arguments) {
+        return new SingleOperation(Operations.encode("checkpoint", "$checkpoint/" + name, method, arguments));
     }
 }

@@ -5,7 +5,6 @@ import io.muster.client.MusterException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What a caller asked for, and its future. Cancelling it, or failing it as {@link #orTimeout} does, has the effect of
  * a missed deadline.
  */
-public final class Request<T> extends CompletableFuture<T> {
+public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest {
     /** How a request is recorded, timed and resumed. */
     public enum Kind {
         CHANGE,
@@ -61,22 +60,9 @@ public final class Request<T> extends CompletableFuture<T> {
     private @Nullable Supplier<T> atWaitLimit;
 
     /** For a checkpoint, only its state: the rest depends on the number that it gets. */
-    byte[] operation = new byte[0];
+    Payload payload = SingleOperation.NONE;
 
     boolean system;
-
-    /** In place of the operation. */
-    @Nullable
-    Chain chain;
-
-    /** A chain's own requests, which the engine never sees. */
-    private List<Request<?>> links = List.of();
-
-    /** What a chain's caller makes of its calls' results. */
-    private @Nullable CompletableFuture<T> chainResult;
-
-    /** The results that a chain had when it ended. */
-    List<@Nullable Object> linkResults = List.of();
 
     /** Whether it is in a chain that has yet to be sent. */
     boolean collected;
@@ -99,7 +85,7 @@ public final class Request<T> extends CompletableFuture<T> {
     @Nullable
     RuntimeException failure;
 
-    private Request(Engine engine, CallOptions options, Kind kind, Function<Object, T> convert) {
+    Request(Engine engine, CallOptions options, Kind kind, Function<Object, T> convert) {
         this.engine = engine;
         this.options = options;
         this.kind = kind;
@@ -117,7 +103,7 @@ public final class Request<T> extends CompletableFuture<T> {
             @Nullable Object... arguments) {
         this(engine, options, kind, convert);
         try {
-            operation = Operations.encode(type, name, method, arguments);
+            payload = new SingleOperation(Operations.encode(type, name, method, arguments));
             system = type.charAt(0) == Operation.SYSTEM_PREFIX;
         } catch (DidNotHappenException e) {
             failure = e;
@@ -131,7 +117,7 @@ public final class Request<T> extends CompletableFuture<T> {
     public static <T> Request<T> checkpoint(
             Engine engine, CallOptions options, byte[] state, Function<Object, T> convert) {
         Request<T> request = new Request<>(engine, options, Kind.CHECKPOINT, convert);
-        request.operation = state.clone();
+        request.payload = new SingleOperation(state.clone());
         return request;
     }
 
@@ -141,20 +127,6 @@ public final class Request<T> extends CompletableFuture<T> {
                 options,
                 Kind.RESUME,
                 saved -> Optional.ofNullable((List<?>) saved).map(pair -> (byte[]) pair.get(1)));
-    }
-
-    static <T> Request<T> chain(
-            Engine engine,
-            CallOptions options,
-            Kind kind,
-            List<Request<?>> links,
-            Chain chain,
-            CompletableFuture<T> result) {
-        Request<T> request = new Request<>(engine, options, kind, ignored -> result.join());
-        request.links = links;
-        request.chainResult = result;
-        request.chain = chain;
-        return request;
     }
 
     /** Gives a result, in place of a failure, for when the wait limit passes. */
@@ -198,31 +170,23 @@ public final class Request<T> extends CompletableFuture<T> {
     /** Too late once the engine has an outcome: that outcome may have used up a number, so it must be delivered. */
     @Override
     public boolean completeExceptionally(Throwable cause) {
-        if (!engine.withdraw(this)) {
-            return false;
-        }
-        deliverLinks(cause);
+        return engine.withdraw(this) && failWithdrawn(cause);
+    }
+
+    /** Fails a request that the engine does not hold. */
+    boolean failWithdrawn(Throwable cause) {
+        collected = false;
         return super.completeExceptionally(cause);
     }
 
-    void failAsLink(Throwable cause) {
-        collected = false;
-        super.completeExceptionally(cause);
+    void detachFrom(Call ended) {
+        call = null;
+        ended.request = null;
     }
 
     /** Runs the caller's callbacks, so the engine's lock must not be held. */
-    void deliver() {
-        deliverLinks(failure);
-        if (failure == null && chainResult != null && !chainResult.isDone()) {
-            // Even a plain thenApply can be under way on another thread: one that was waiting for that link.
-            chainResult.whenComplete((result, thrown) -> deliverOwn());
-        } else {
-            deliverOwn();
-        }
-    }
-
     @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
-    private void deliverOwn() {
+    void deliver() {
         if (failure == null) {
             try {
                 complete(convert.apply(value));
@@ -233,19 +197,6 @@ public final class Request<T> extends CompletableFuture<T> {
             complete(atWaitLimit.get());
         } else {
             super.completeExceptionally(failure);
-        }
-    }
-
-    /** In order, and before the chain's own future. Calls without a result fail as the chain does. */
-    private void deliverLinks(@Nullable Throwable chainFailure) {
-        for (int i = 0; i < links.size(); i++) {
-            Request<?> link = links.get(i);
-            if (i < linkResults.size()) {
-                link.value = linkResults.get(i);
-                link.deliver();
-            } else {
-                link.failAsLink(Objects.requireNonNull(chainFailure));
-            }
         }
     }
 }

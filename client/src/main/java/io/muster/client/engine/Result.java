@@ -37,9 +37,8 @@ record Result(Status status, @Nullable Object value, String message) {
         }
         DidNotHappenException failure = new DidNotHappenException(status, message);
         // To say that a chain did not happen would invite its caller to make its first calls twice.
-        return call.chain == null || call.chain.done() == 0
-                ? failure
-                : new ChainBrokenException(call.chain.done(), failure);
+        int done = call.payload.results().size();
+        return done == 0 ? failure : new ChainBrokenException(done, failure);
     }
 
     /** Whether a named client's number is used up. A dropped namespace has no reruns to keep in step with. */

@@ -1,0 +1,26 @@
+package io.muster.client.engine;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a call asks the cluster to do, and how far that has got. Equal payloads ask for the same. */
+sealed interface Payload permits SingleOperation, Chain {
+    /** How many operations it has. Each takes one of a named client's numbers. */
+    int length();
+
+    long bytes();
+
+    /** The operation that is under way, or has failed. */
+    byte[] current();
+
+    /** Takes the current operation's result, and says whether more follow. */
+    boolean advance(@Nullable Object result);
+
+    /** The results that it has kept, in order. */
+    List<@Nullable Object> results();
+
+    String describe();
+
+    /** Asks for the operations that have no result yet, each under a header of the call's. */
+    byte[] frame(Call call, long namespace, ProgramOrder program, long now);
+}
