@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes to the channels of one thread, straight to their sockets where it can. When thousands of connections take turns,
- * every object of a channel's pipeline and queue has left the cache, and passing through them costs a third of the write.
+ * every object of a channel's pipeline and queue has left the cache, and passing through them costs a sixth of a relay's
+ * time.
  */
 public final class SocketWriter {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
