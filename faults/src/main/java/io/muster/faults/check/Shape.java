@@ -60,15 +60,6 @@ public enum Shape {
         if (of(request.name()) == SUMS) {
             return Request.of("map", request.name(), "get", request.arguments().getFirst());
         }
-        return Request.of(
-                request.type(),
-                request.name(),
-                switch (request.type()) {
-                    case "map" -> "all";
-                    case "latch" -> "count";
-                    case "barrier" -> "status";
-                    case "queue" -> "size";
-                    default -> "get";
-                });
+        return Request.lookAt(request.type(), request.name());
     }
 }

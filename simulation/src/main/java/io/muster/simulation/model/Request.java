@@ -21,6 +21,20 @@ public record Request(String type, String name, String method, List<@Nullable Ob
                 CallHeader.NO_WAIT_LIMIT);
     }
 
+    /** The read that shows most of an object's state. */
+    public static Request lookAt(String type, String name) {
+        return of(
+                type,
+                name,
+                switch (type) {
+                    case "map" -> "all";
+                    case "latch" -> "count";
+                    case "barrier" -> "status";
+                    case "queue" -> "size";
+                    default -> "get";
+                });
+    }
+
     public Request withWaitLimit(long millis) {
         return new Request(type, name, method, arguments, millis);
     }

@@ -27,16 +27,8 @@ public final class RandomRequests {
             return Request.of(type, name, method, arguments);
         }
 
-        /** The read that shows most of the state. */
         Request look() {
-            return call(
-                    switch (type) {
-                        case "map" -> "all";
-                        case "latch" -> "count";
-                        case "barrier" -> "status";
-                        case "queue" -> "size";
-                        default -> "get";
-                    });
+            return Request.lookAt(type, name);
         }
     }
 
