@@ -23,6 +23,27 @@ The other copies are each a twentieth of the whole: into the relay's pending cal
 and the log's frame. Removing them means passing lists of buffers through layers that small calls want to be flat arrays, and a
 training round's calls are 4 to 64 KiB.
 
+## A cold node
+
+The first 16 MiB write to fresh nodes could take over a second and cause an election. We suspected cold code. But the next three
+writes were as slow, and a profile of all four gave 57% of the nodes' time to the kernel's zeroing of new pages, and 74% of the
+node thread's. A write allocates about 190 MB on each node, in 15 places, none above an eighth. G1 first collected at 976 MB, so
+until then every copy lands in untouched memory. On this virtual machine, which returns free pages to its host, touching 16 MiB
+took 39-62 ms in huge pages and 10 ms in small ones. A turn that makes several copies then outlasts the backups' patience.
+
+Three fresh local nodes for each run, and one Python caller:
+
+| JVM flags | Three cores each: first four writes, ms | One core each: first write, ms | Runs with elections, on one core |
+|---|---|---|---|
+| Default | 209-2,284 (9 runs) | 2,321-4,114 | 3 of 4 |
+| `-Xms256m`, to collect sooner | | 1,060-2,073 | 2 of 4 |
+| `-XX:-UseTransparentHugePages` | 233-1,460 (3 runs) | 577-761 | 0 of 4 |
+| `-Xms1g -XX:+AlwaysPreTouch` | 161-368 (3 runs) | 531-679 | 0 of 4 |
+
+With three cores each there was no election. Nothing was changed, since each cure has a price. Huge pages
+[shorten the round](call-path.md). Touching 1 GB made the start on one core take 9.5 and 11.4 s against 3.7 and 6.9, which every restart
+would pay, and holds that memory from then on. Next: touch the heap from a background thread, or make fewer copies.
+
 ## A transaction's replies
 
 A Redis transaction's replies can outgrow a result after its changes have been made. It used to answer `FAILED`, with a text
