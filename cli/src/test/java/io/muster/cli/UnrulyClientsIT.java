@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -126,13 +127,17 @@ class UnrulyClientsIT {
         Operation.begin(read, "value", "big", "get").endSection(begun);
         List<Socket> deaf = List.of(greeted(), greeted(), greeted());
 
-        for (Socket socket : deaf) {
-            assertThatIOException().isThrownBy(() -> {
-                while (true) {
-                    socket.getOutputStream().write(read.toArray());
-                }
-            });
-        }
+        // Side by side, since the node bears with each for 15 s.
+        List<CompletableFuture<Void>> closings = deaf.stream()
+                .map(socket -> CompletableFuture.runAsync(
+                        () -> assertThatIOException().isThrownBy(() -> {
+                            while (true) {
+                                socket.getOutputStream().write(read.toArray());
+                            }
+                        }),
+                        Thread::startVirtualThread))
+                .toList();
+        closings.forEach(CompletableFuture::join);
     }
 
     @Test
