@@ -57,7 +57,7 @@ its buffer, at the price of holding as much memory as its largest reply. Millise
 
 ## A new process
 
-The aim is a first result within 50 ms of the interpreter's own start. It has not been shown.
+The aim is a first result within 50 ms of the interpreter's own start. At first it was missed:
 
 | Load | Compiled bytecode | Empty process | One call | Above |
 |---|---|---|---|---|
@@ -66,5 +66,20 @@ The aim is a first result within 50 ms of the interpreter's own start. It has no
 | 90 to 137 | yes | 21 to 26 ms | 83 to 95 ms | 62 to 70 ms |
 | 161 | yes | 33.3 ms | 117.1 ms | 83.8 ms |
 
-A later run with compiled bytecode, on cores of its own, gave 77.5 ms against 23.6: 54 above. A test checks that a first call loads none of asyncio, ssl, inspect and NumPy.
-The largest import left is `typing`, at about a quarter of `import muster`.
+A later run with compiled bytecode, on cores of its own, gave 77.5 ms against 23.6: 54 above.
+
+`-X importtime` gave 24 ms to `import muster` and 5 to the driver's `socket` and `threading`. Connecting and the call take 3 to 5.
+`typing` took 13 with all that it imports. Of that, `enum`, `collections`, `functools` and `contextlib` are needed anyway, and
+`typing` itself and `re` are not: about 6 ms. So `_typing.py` gives type checkers the real names, and the running program
+stand-ins. A test checks that a first call loads none of those two, asyncio, ssl, inspect and NumPy.
+
+Milliseconds above an empty program, which took 15 to 19. Each is a median of 21 alternating starts of CPython 3.11, on a busy machine:
+
+| | With `typing` | Without |
+|---|---|---|
+| Compiled bytecode | 31, 38, 47 | 27, 31, 30 |
+| None | 61, 59, 78 | 47, 55, 69 |
+
+So compiling the package costs more than `typing` did. pip writes bytecode as it installs, but `bench/first-result` ran from the
+sources, and wrote none where `PYTHONDONTWRITEBYTECODE` was set, as it was here. That may be part of the 53 ms that it had
+shown. It now unsets the variable.

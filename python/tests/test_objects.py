@@ -141,7 +141,7 @@ def test_a_first_call_loads_nothing_heavy_and_starts_no_thread(run):
 import array, muster, sys, threading
 stats = muster.Client(namespace={run!r}).map("m")
 print(stats.merge_and_get("k", array.array("q", [1])), threading.active_count())
-print({{"numpy", "asyncio", "ssl", "inspect"}} & set(sys.modules))
+print({{"numpy", "asyncio", "ssl", "inspect", "typing", "re"}} & set(sys.modules))
 """
     assert output_of(python("-S", "-c", program)) == "array('q', [1]) 1\nset()\n"
 

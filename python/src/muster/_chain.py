@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any, Generic, TypeVar
-
 from ._engine.request import Options, Request
 from ._errors import DidNotHappenError, MusterError, OutcomeUnknownError, Status
 from ._handle import Chained
 from ._objects import Objects
+from ._typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 if TYPE_CHECKING:
     from typing_extensions import Self

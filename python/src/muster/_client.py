@@ -6,7 +6,6 @@ import os
 import sys
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
-from typing import TYPE_CHECKING, Any, Callable, Literal
 
 from ._chain import Chain, Links
 from ._engine.engine import Engine
@@ -15,6 +14,7 @@ from ._engine.settings import Nodes, Settings, host_and_port
 from ._handle import Asyncio, Blocking, Form, Handle, Session, checked_deadline, remote, with_wait_limit
 from ._namespaces import Namespace, Namespaces
 from ._objects import Objects
+from ._typing import TYPE_CHECKING, Any, Callable, Literal
 from ._wire import frames, primitives
 
 if TYPE_CHECKING:

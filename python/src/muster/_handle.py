@@ -4,13 +4,14 @@ from __future__ import annotations
 
 import os
 from functools import wraps
-from typing import TYPE_CHECKING, Any, Callable, Generic, Protocol, TypeVar, cast, overload
 
 from ._engine.request import Kind, Options, Request
+from ._typing import TYPE_CHECKING, Any, Callable, Generic, Protocol, TypeVar, cast
 from ._wire import frames
 
 if TYPE_CHECKING:
     from collections.abc import Coroutine
+    from typing import overload
 
     from typing_extensions import Concatenate, ParamSpec
 

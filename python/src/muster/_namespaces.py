@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-from typing import Any, NamedTuple
-
 from ._engine.engine import NAMESPACES
 from ._engine.request import Request
 from ._handle import Form, Handle, Session, Target, given, millis, remote
+from ._typing import Any, NamedTuple
 
 
 class Namespace(NamedTuple):

@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Mapping
-from typing import Any, Literal, NamedTuple
 
 from ._engine.request import Kind, Request
 from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
+from ._typing import Any, Literal, NamedTuple
 
 Merge = Literal["sum", "min", "max"]
 

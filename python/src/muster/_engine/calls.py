@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
-from typing import Any, Literal
 
+from .._typing import Any, Literal
 from .._wire import frames
 from .._wire.primitives import varint
 from .request import Request

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 from collections import deque
-from typing import TYPE_CHECKING
 
+from .._typing import TYPE_CHECKING
 from .._wire import frames
 from .._wire.primitives import MAX_FRAME_BYTES, MalformedError, Reader
 

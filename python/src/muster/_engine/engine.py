@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import Any
-
 from .._errors import FIRST_SEND_AGAIN, DidNotHappenError, Status
+from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
 from .calls import Call, Calls, GeneratedId

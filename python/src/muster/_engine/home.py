@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
-
 from .._errors import FIRST_UNKNOWN, Status
+from .._typing import TYPE_CHECKING
 from .._wire import frames
 from .addresses import Addresses
 from .calls import GeneratedId

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from collections import deque
-from typing import Any
 
 from .._errors import FIRST_UNKNOWN, ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._typing import Any
 from .._wire.frames import Result
 from .calls import Call, Calls, Identity
 from .program import ProgramOrder

@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import Any
-
 from .._errors import DidNotHappenError, Status
+from .._typing import Any
 from .._wire import frames, primitives
 from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES
 from .calls import Call

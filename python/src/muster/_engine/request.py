@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
-
 from .._errors import MusterError, Status
+from .._typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
 from .timing import NEVER
 
 if TYPE_CHECKING:

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Any, Callable, Literal, NamedTuple
+from .._typing import Any, Callable, Literal, NamedTuple
 
 Nodes = Literal["any", "prefer-given", "only-given"]
 

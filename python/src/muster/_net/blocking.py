@@ -6,11 +6,11 @@ import select
 import socket
 from threading import Lock, RLock, get_ident
 from time import monotonic
-from typing import TYPE_CHECKING, Any, Callable
 
 from .._engine.request import WAITS
 from .._engine.timing import NEVER
 from .._errors import OutcomeUnknownError, Status
+from .._typing import TYPE_CHECKING, Any, Callable
 from .driver import Driver, Watched
 from .link import Link, resolve
 

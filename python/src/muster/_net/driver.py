@@ -6,9 +6,9 @@ import os
 import select
 from abc import ABC, abstractmethod
 from time import monotonic, time
-from typing import TYPE_CHECKING, Any
 
 from .._engine.engine import STAMP_LIFE
+from .._typing import TYPE_CHECKING, Any
 from .link import Link
 
 if TYPE_CHECKING:

@@ -5,9 +5,9 @@ from __future__ import annotations
 import asyncio
 import socket
 from time import monotonic
-from typing import TYPE_CHECKING, Any
 
 from .._engine.timing import NEVER
+from .._typing import TYPE_CHECKING, Any
 from .driver import Driver
 from .link import Link, resolve
 

@@ -6,10 +6,10 @@ import errno
 import os
 import socket
 from time import monotonic
-from typing import TYPE_CHECKING, Any, Callable
 
 from .._engine.settings import host_and_port
 from .._errors import Status
+from .._typing import TYPE_CHECKING, Any, Callable
 
 if TYPE_CHECKING:
     from .._engine.channel import Channel

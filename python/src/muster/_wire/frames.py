@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 from functools import lru_cache
-from typing import Any, NamedTuple
 
 from .._errors import Status
+from .._typing import Any, NamedTuple
 from . import values
 from .primitives import BYTE, MalformedError, Reader, name, text, varint
 

@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-from typing import Union
-
 from .._errors import DidNotHappenError, Status
+from .._typing import Union
 
 Bytes = Union[bytes, bytearray, memoryview]
 

@@ -5,8 +5,8 @@ from __future__ import annotations
 import struct
 import sys
 from collections.abc import Iterable, Mapping
-from typing import Any
 
+from .._typing import Any
 from . import vectors
 from .primitives import (
     BYTE,

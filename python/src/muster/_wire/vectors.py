@@ -4,8 +4,8 @@ from __future__ import annotations
 
 import sys
 from array import array
-from typing import Any, NamedTuple
 
+from .._typing import Any, NamedTuple
 from .primitives import BYTE, MAX_VECTOR_LENGTH, Bytes, MalformedError, Reader, bad_argument, check_size, varint
 
 if sys.byteorder != "little":
