@@ -82,4 +82,5 @@ Milliseconds above an empty program, which took 15 to 19. Each is a median of 21
 
 So compiling the package costs more than `typing` did. pip writes bytecode as it installs, but `bench/first-result` ran from the
 sources, and wrote none where `PYTHONDONTWRITEBYTECODE` was set, as it was here. That may be part of the 53 ms that it had
-shown. It now unsets the variable.
+shown. It now unsets the variable. Five alternating sets of it gave 42, 38, 37, 47 and 58 ms with `typing`, and 24, 42, 26, 34 and 28
+without. Three sets just before, without it, gave 25, 37 and 44.
