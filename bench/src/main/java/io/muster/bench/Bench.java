@@ -4,6 +4,7 @@ import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.methods.Methods;
 import io.muster.bench.store.ClusterSite;
+import io.muster.bench.store.Routes;
 import io.muster.bench.store.Site;
 import io.muster.bench.workload.Run;
 import io.muster.bench.workload.Workload;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a workload through its steps, in time with the other parts of its fleet. */
 public final class Bench {
@@ -21,7 +23,14 @@ public final class Bench {
     /** Runs on a cluster. The supplier makes a new builder each time, and the log gets progress. */
     public static Report run(Supplier<Muster.Builder> clients, BenchOptions options, PrintWriter log)
             throws InterruptedException {
-        try (ClusterSite site = new ClusterSite(clients, options, log)) {
+        return run(clients, null, options, log);
+    }
+
+    /** With routes, each call goes straight to its primary. */
+    public static Report run(
+            Supplier<Muster.Builder> clients, @Nullable Routes routes, BenchOptions options, PrintWriter log)
+            throws InterruptedException {
+        try (ClusterSite site = new ClusterSite(clients, routes, options, log)) {
             return options.kind() == BenchOptions.Kind.METHODS
                     ? Methods.run(site, options, log)
                     : run(site, options, log);

@@ -4,61 +4,71 @@ import io.muster.client.Counter;
 import io.muster.client.Muster;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the calls through the public client's asynchronous methods. */
-record ClusterCaller(Muster muster) implements Caller {
+record ClusterCaller(List<Muster> clients, ToIntFunction<String> route) implements Caller {
+    ClusterCaller(Muster muster) {
+        this(List.of(muster), _ -> 0);
+    }
+
+    private Muster to(String name) {
+        return clients.get(route.applyAsInt(name));
+    }
+
     @Override
     public CompletableFuture<Long> increment(String counter) {
-        return muster.counter(counter).incrementAndGetAsync();
+        return to(counter).counter(counter).incrementAndGetAsync();
     }
 
     @Override
     public CompletableFuture<Long> claim(String counter) {
-        return muster.counter(counter).claimAsync(1, Long.MAX_VALUE).thenApply(Counter.Claim::first);
+        return to(counter).counter(counter).claimAsync(1, Long.MAX_VALUE).thenApply(Counter.Claim::first);
     }
 
     @Override
     public CompletableFuture<Long> get(String counter) {
-        return muster.counter(counter).getAsync();
+        return to(counter).counter(counter).getAsync();
     }
 
     @Override
     public CompletableFuture<?> set(String counter, long value) {
-        return muster.counter(counter).setAsync(value);
+        return to(counter).counter(counter).setAsync(value);
     }
 
     @Override
     public CompletableFuture<?> delete(String counter) {
-        return muster.counter(counter).deleteAsync();
+        return to(counter).counter(counter).deleteAsync();
     }
 
     @Override
     public CompletableFuture<?> merge(String map, String key, long[] values) {
-        return muster.map(map).mergeAsync(key, values);
+        return to(map).map(map).mergeAsync(key, values);
     }
 
     @Override
     public CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries) {
-        return muster.map(map).mergeAllAsync(entries);
+        return to(map).map(map).mergeAllAsync(entries);
     }
 
     @Override
     public CompletableFuture<long @Nullable []> read(String map, String key) {
-        return muster.map(map).getLongsAsync(key);
+        return to(map).map(map).getLongsAsync(key);
     }
 
     @Override
     public CompletableFuture<Long> await(String barrier, int parties, Duration deadline) {
-        return muster.withDeadline(deadline).barrier(barrier, parties).awaitAsync();
+        return to(barrier).withDeadline(deadline).barrier(barrier, parties).awaitAsync();
     }
 
     @Override
     public void chain(Duration deadline, Consumer<Caller> calls) {
-        muster.withDeadline(deadline).chainAsync(next -> {
+        clients.getFirst().withDeadline(deadline).chainAsync(next -> {
             calls.accept(new ClusterCaller(next));
             return CompletableFuture.completedFuture(null);
         });
@@ -66,22 +76,23 @@ record ClusterCaller(Muster muster) implements Caller {
 
     @Override
     public CompletableFuture<?> checkpoint(long round) {
-        return muster.checkpointAsync(
-                ByteBuffer.allocate(Long.BYTES).putLong(round).array());
+        byte[] state = ByteBuffer.allocate(Long.BYTES).putLong(round).array();
+        return CompletableFuture.allOf(
+                clients.stream().map(client -> client.checkpointAsync(state)).toArray(CompletableFuture<?>[]::new));
     }
 
     @Override
     public CompletableFuture<?> post(String name, Object message) {
-        return muster.value(name).setAsync(message);
+        return to(name).value(name).setAsync(message);
     }
 
     @Override
     public CompletableFuture<Object> awaitPost(String name) {
-        return muster.value(name).awaitAsync();
+        return to(name).value(name).awaitAsync();
     }
 
     @Override
     public void close() {
-        muster.close();
+        clients.forEach(Muster::close);
     }
 }
