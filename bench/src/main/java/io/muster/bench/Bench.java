@@ -4,7 +4,6 @@ import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.methods.Methods;
 import io.muster.bench.store.ClusterSite;
-import io.muster.bench.store.Routes;
 import io.muster.bench.store.Site;
 import io.muster.bench.workload.Run;
 import io.muster.bench.workload.Workload;
@@ -14,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Takes a workload through its steps, in time with the other parts of its fleet. */
 public final class Bench {
@@ -23,14 +21,7 @@ public final class Bench {
     /** Runs on a cluster. The supplier makes a new builder each time, and the log gets progress. */
     public static Report run(Supplier<Muster.Builder> clients, BenchOptions options, PrintWriter log)
             throws InterruptedException {
-        return run(clients, null, options, log);
-    }
-
-    /** With routes, each call goes straight to its primary. */
-    public static Report run(
-            Supplier<Muster.Builder> clients, @Nullable Routes routes, BenchOptions options, PrintWriter log)
-            throws InterruptedException {
-        try (ClusterSite site = new ClusterSite(clients, routes, options, log)) {
+        try (ClusterSite site = new ClusterSite(clients, options, log)) {
             return options.kind() == BenchOptions.Kind.METHODS
                     ? Methods.run(site, options, log)
                     : run(site, options, log);

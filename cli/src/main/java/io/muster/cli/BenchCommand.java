@@ -37,14 +37,7 @@ final class BenchCommand implements Callable<Integer> {
 
     private Report run() throws InterruptedException {
         try {
-            PrintWriter log = new PrintWriter(System.err, true, System.err.charset());
-            if (!Boolean.getBoolean("muster.trial.direct")) {
-                return Bench.run(cluster::client, options, log);
-            }
-            Primaries primaries = Primaries.ask(cluster::client);
-            Report report = Bench.run(cluster::client, primaries.routes(), options, log);
-            log.println(primaries.equals(Primaries.ask(cluster::client)) ? "no primary moved" : "PRIMARIES MOVED");
-            return report;
+            return Bench.run(cluster::client, options, new PrintWriter(System.err, true, System.err.charset()));
         } catch (FleetException e) {
             throw CommandFailure.refused(String.valueOf(e.getMessage()));
         } catch (CompletionException e) {

@@ -88,10 +88,9 @@ public final class Window {
         Histogram interval = meters.getFirst().collect();
         log.printf(
                 Locale.ROOT,
-                "%s: %.0f calls/s, p50 %.1f ms, p99 %.1f ms, worst %.1f ms%n",
+                "%s: %.0f calls/s, p99 %.1f ms, worst %.1f ms%n",
                 label,
                 interval.getTotalCount() / seconds,
-                interval.getValueAtPercentile(50) / 1e3,
                 interval.getValueAtPercentile(99) / 1e3,
                 interval.getMaxValue() / 1e3);
     }

@@ -8,13 +8,10 @@ import io.muster.client.Namespaces;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** A fresh namespace in a real cluster. Part 0 creates and drops it; the other parts wait for it to appear. */
 public final class ClusterSite implements Site, AutoCloseable {
@@ -23,17 +20,15 @@ public final class ClusterSite implements Site, AutoCloseable {
     private final Supplier<Muster.Builder> clients;
     private final BenchOptions options;
     private final PrintWriter log;
-    private final @Nullable Routes routes;
     private final Muster owner;
     private final Namespace namespace;
 
     /** The supplier makes a new builder each time, which knows how to reach the cluster. */
-    public ClusterSite(Supplier<Muster.Builder> clients, @Nullable Routes routes, BenchOptions options, PrintWriter log)
+    public ClusterSite(Supplier<Muster.Builder> clients, BenchOptions options, PrintWriter log)
             throws InterruptedException {
         this.clients = clients;
         this.options = options;
         this.log = log;
-        this.routes = routes;
         owner = clients.get().connect();
         try {
             String name = Objects.requireNonNullElseGet(options.run(), () -> "bench-" + UUID.randomUUID());
@@ -69,24 +64,12 @@ public final class ClusterSite implements Site, AutoCloseable {
 
     @Override
     public Caller connect() {
-        return routes == null ? new ClusterCaller(client().connect()) : connectToAll(routes, null);
+        return new ClusterCaller(client().connect());
     }
 
     @Override
     public Caller connectAs(String name) {
-        return routes == null ? new ClusterCaller(client().clientName(name).connect()) : connectToAll(routes, name);
-    }
-
-    /** A client for each node, all connecting at once. Each numbers its own calls, so each needs its own name. */
-    private Caller connectToAll(Routes to, @Nullable String name) {
-        List<Muster> all = to.addresses().stream()
-                .map(address -> {
-                    Muster.Builder builder = client().addresses(address).pinned();
-                    return (name == null ? builder : builder.clientName(name + "@" + address)).build();
-                })
-                .toList();
-        all.stream().map(Muster::ready).toList().forEach(CompletableFuture::join);
-        return new ClusterCaller(all, to.primaryOf());
+        return new ClusterCaller(client().clientName(name).connect());
     }
 
     @Override

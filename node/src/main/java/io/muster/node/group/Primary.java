@@ -73,7 +73,7 @@ final class Primary {
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
             batchEnds.dequeueLong();
         }
-        if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < io.muster.node.Trial.batchesInFlight) {
+        if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
             proposeGathered();
         }
     }

@@ -41,7 +41,7 @@ final class Square {
                 .mapToInt(Member::id)
                 .toArray();
         width = (int) Math.ceil(Math.sqrt(nodes.length));
-        ownPlace = Arrays.binarySearch(nodes, self);
+        ownPlace = nodes.length > directNodes ? Arrays.binarySearch(nodes, self) : -1;
     }
 
     /** Until the node is heard again. */
@@ -64,7 +64,7 @@ final class Square {
     }
 
     private int junction(int node, boolean inOwnRow) {
-        int place = ownPlace < 0 || (nodes.length <= directNodes && !io.muster.node.Trial.junctions) ? -1 : Arrays.binarySearch(nodes, node);
+        int place = ownPlace < 0 ? -1 : Arrays.binarySearch(nodes, node);
         if (place < 0) {
             return node;
         }

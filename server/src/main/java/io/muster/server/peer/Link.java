@@ -35,7 +35,6 @@ final class Link {
     private boolean used;
     private long writtenAt = nextDialNanos;
     private boolean held;
-    private boolean timed;
 
     Link(PeerNetwork network, Peer peer, Lane lane) {
         this.network = network;
@@ -59,16 +58,6 @@ final class Link {
             boolean waits = mayWait && outbox.bytes() < HELD_BYTES;
             if (waits && (held || network.pacer().holds(this, writtenAt, now))) {
                 held = true;
-            } else if (lane == Lane.DATA && outbox.bytes() < HELD_BYTES && now - writtenAt < io.muster.node.Trial.replicationGapNanos) {
-                if (!timed) {
-                    timed = true;
-                    network.thread().afterNanos(writtenAt + io.muster.node.Trial.replicationGapNanos - now, () -> {
-                        timed = false;
-                        if (open != null && outbox.bytes() > 0) {
-                            write(open, System.nanoTime());
-                        }
-                    });
-                }
             } else {
                 write(open, now);
             }

@@ -42,8 +42,7 @@ final class LinkPacer {
 
     private void count(long writtenAt, long now) {
         if (now - censusStartedAt >= CENSUS_NANOS) {
-            gapNanos = busyLinks <= UNPACED_LINKS ? 0 : Math.min(busyLinks * io.muster.node.Trial.gapNanosPerLink, LONGEST_GAP_NANOS);
-            gapNanos = Math.max(gapNanos, io.muster.node.Trial.leastGapNanos);
+            gapNanos = busyLinks <= UNPACED_LINKS ? 0 : Math.min(busyLinks * GAP_NANOS_PER_LINK, LONGEST_GAP_NANOS);
             censusStartedAt = now;
             busyLinks = 0;
         }
