@@ -75,7 +75,7 @@ public final class Node {
                 clock,
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread().execute(() -> receive(seat.node(), packet)));
-        junctions = new Junctions(id, peers, clock, settings.directNodes());
+        junctions = new Junctions(id, peers, clock, settings.junctions());
         relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
         postbox = new Postbox(id, peers, junctions, relays, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);

@@ -1,5 +1,6 @@
 package io.muster.node;
 
+import io.muster.node.link.JunctionSettings;
 import io.muster.placement.HousekeepingSettings;
 import io.muster.replication.Timing;
 import io.muster.state.GroupStates;
@@ -15,7 +16,6 @@ import io.muster.state.GroupStates;
  * @param diskReserveBytes free disk below this makes the node refuse growth
  * @param auditMillis how often replicas of a changing group compare digests, at most
  * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
- * @param directNodes up to this many nodes, calls go straight to their primary, as a junction costs more than it saves
  */
 public record NodeSettings(
         Timing timing,
@@ -27,7 +27,7 @@ public record NodeSettings(
         long diskReserveBytes,
         long auditMillis,
         long forgetAfterMillis,
-        int directNodes,
+        JunctionSettings junctions,
         HousekeepingSettings housekeeping) {
 
     public static NodeSettings defaults(long memoryBytes) {
@@ -41,7 +41,7 @@ public record NodeSettings(
                 256 << 20,
                 60_000,
                 GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
-                100,
+                JunctionSettings.DEFAULT,
                 HousekeepingSettings.defaults());
     }
 
@@ -56,7 +56,7 @@ public record NodeSettings(
                 diskReserveBytes,
                 auditMillis,
                 forgetAfterMillis,
-                directNodes,
+                junctions,
                 housekeeping);
     }
 
@@ -71,7 +71,7 @@ public record NodeSettings(
                 diskReserveBytes,
                 auditMillis,
                 forgetAfterMillis,
-                directNodes,
+                junctions,
                 value);
     }
 }

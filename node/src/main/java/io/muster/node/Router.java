@@ -104,7 +104,7 @@ final class Router {
             if (route.primary == self) {
                 local.accept(self, calls);
             } else if (route.primary != Replica.NOBODY) {
-                calls.write(junctions.beginCalls(route.primary, calls.length()));
+                junctions.sendCalls(route.primary, calls);
             } else {
                 check(route);
             }
@@ -194,7 +194,9 @@ final class Router {
         if (route.doubtedSince == 0) {
             route.doubtedSince = now;
         }
-        if (now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis || hearsNoReplicaOf(route)) {
+        // Longer than an election, or one that is a little slow would uproot the clients of every node.
+        boolean overdue = now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis * 3 / 2;
+        if (overdue || hearsNoReplicaOf(route)) {
             // Nobody says that the group is down, so it is probably this node that is cut off from it.
             relays.tellAll(relay -> relay.moveOnFrom(route.group, SEARCH_EVERY_MILLIS));
         }

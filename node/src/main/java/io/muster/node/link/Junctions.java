@@ -1,6 +1,7 @@
 package io.muster.node.link;
 
 import io.muster.node.Lane;
+import io.muster.node.relay.CallSection;
 import io.muster.placement.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -9,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
- * Gathers what a large cluster's routers and primaries say to each other onto few links, through the junctions of a
+ * Gathers what a large or busy cluster's routers and primaries say to each other onto few links, through the junctions of a
  * {@link Square}. So a hot primary gets batches rather than a packet for every call. Answers go back the way that
  * requests last came.
  *
@@ -47,12 +48,11 @@ public final class Junctions {
         long unansweredSince;
     }
 
-    /** Clusters of up to {@code directNodes} use no junctions. */
-    public Junctions(int self, Peers peers, NodeClock clock, int directNodes) {
+    public Junctions(int self, Peers peers, NodeClock clock, JunctionSettings settings) {
         this.self = self;
         this.peers = peers;
         this.clock = clock;
-        square = new Square(self, peers, clock, directNodes);
+        square = new Square(self, peers, clock, settings);
     }
 
     public void useMap(ClusterMap map) {
@@ -63,8 +63,9 @@ public final class Junctions {
         square.avoid(node);
     }
 
-    public ByteWriter beginCalls(int primary, int length) {
-        return begin(primary, wayOutTo(primary), Peers.laneFor(length), Topic.CALLS);
+    public void sendCalls(int primary, CallSection calls) {
+        square.noteSent(calls);
+        calls.write(begin(primary, wayOutTo(primary), Peers.laneFor(calls.length()), Topic.CALLS));
     }
 
     public ByteWriter beginReplies(int home, int length) {

@@ -1,6 +1,7 @@
 package io.muster.node.link;
 
 import io.muster.node.Lane;
+import io.muster.node.relay.CallSection;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Member;
 import io.muster.state.Slots;
@@ -11,6 +12,9 @@ import java.util.Arrays;
 /**
  * The active nodes, standing in a square. Two nodes have two junctions, where the row of each crosses the other's
  * column. So a node reaches all the others by links to twice the square root of their number.
+ *
+ * <p>A cluster of middling size can afford every link. There a node uses only the junction in its own row, and only
+ * while it is busy; the other way is the direct link.
  */
 final class Square {
     private static final long ASK_EVERY_MILLIS = 500;
@@ -19,7 +23,8 @@ final class Square {
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
-    private final int directNodes;
+    private final JunctionSettings settings;
+    private final CallRate rate;
     private final Int2ObjectMap<Doubt> doubts = new Int2ObjectOpenHashMap<>();
     private int[] nodes = {};
     private int width;
@@ -28,11 +33,12 @@ final class Square {
     /** Open until the junction is heard after {@code since}. */
     private record Doubt(long since, long askedAt, long avoidFrom) {}
 
-    Square(int self, Peers peers, NodeClock clock, int directNodes) {
+    Square(int self, Peers peers, NodeClock clock, JunctionSettings settings) {
         this.self = self;
         this.peers = peers;
         this.clock = clock;
-        this.directNodes = directNodes;
+        this.settings = settings;
+        rate = new CallRate(clock, settings.busyCallsPerSecond());
     }
 
     void useMap(ClusterMap map) {
@@ -41,7 +47,13 @@ final class Square {
                 .mapToInt(Member::id)
                 .toArray();
         width = (int) Math.ceil(Math.sqrt(nodes.length));
-        ownPlace = nodes.length > directNodes ? Arrays.binarySearch(nodes, self) : -1;
+        ownPlace = nodes.length > settings.busyAboveNodes() ? Arrays.binarySearch(nodes, self) : -1;
+    }
+
+    void noteSent(CallSection calls) {
+        if (ownPlace >= 0 && !isLarge()) {
+            rate.add(calls.count());
+        }
     }
 
     /** Until the node is heard again. */
@@ -64,12 +76,17 @@ final class Square {
     }
 
     private int junction(int node, boolean inOwnRow) {
-        int place = ownPlace < 0 ? -1 : Arrays.binarySearch(nodes, node);
+        boolean wanted = ownPlace >= 0 && (isLarge() || (inOwnRow && rate.isBusy()));
+        int place = wanted ? Arrays.binarySearch(nodes, node) : -1;
         if (place < 0) {
             return node;
         }
         int junction = inOwnRow ? crossing(ownPlace, place) : crossing(place, ownPlace);
         return junction == self ? node : junction;
+    }
+
+    private boolean isLarge() {
+        return nodes.length > settings.alwaysAboveNodes();
     }
 
     private int crossing(int rowOf, int columnOf) {

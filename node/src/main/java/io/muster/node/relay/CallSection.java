@@ -12,6 +12,14 @@ public record CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offs
         return new CallSection(group, kind, in.array(), in.skip(length), length);
     }
 
+    public int count() {
+        int count = 0;
+        for (Envelopes calls = new Envelopes().wrap(bytes, offset, length); calls.next(); ) {
+            count++;
+        }
+        return count;
+    }
+
     public void write(ByteWriter out) {
         out.varint(group).varint(kind.code()).varint(length).raw(bytes, offset, length);
     }

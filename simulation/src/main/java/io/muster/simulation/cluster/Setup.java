@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Time.MICROSECOND;
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 
 import io.muster.node.NodeSettings;
+import io.muster.node.link.JunctionSettings;
 import io.muster.objects.BuiltInTypes;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.HousekeepingSettings;
@@ -27,6 +28,10 @@ public final class Setup {
 
     private static final long MEMORY_BYTES = 1L << 30;
 
+    /** Even a few nodes use junctions: always, or from a rate that comes and goes in a run, or never. */
+    private static final List<JunctionSettings> JUNCTIONS =
+            List.of(new JunctionSettings(2, 2, 0), new JunctionSettings(100, 2, 20), JunctionSettings.DEFAULT);
+
     final int nodes;
     int relays = 1;
     long networkLatency = 200 * MICROSECOND;
@@ -35,7 +40,7 @@ public final class Setup {
     double clockDrift;
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
     StoreSettings store = StoreSettings.defaults();
-    private int directNodes = node.directNodes();
+    private JunctionSettings junctions = node.junctions();
     private int groups;
     private int replicas = ClusterMap.REPLICAS;
     private IntFunction<String> zones = _ -> "";
@@ -56,7 +61,7 @@ public final class Setup {
         setup.wakeDelay = dice.spread(10 * MICROSECOND, 2 * MILLISECOND);
         setup.clockDrift = dice.oneOf(0, 0, 1, 20) / 100.0;
         setup.store = new StoreSettings(dice.spread(2 << 10, 1 << 20), dice.oneOf(0, 2), dice.spread(256, 1 << 20));
-        setup.directNodes = dice.oneOf(2, setup.directNodes, setup.directNodes);
+        setup.junctions = JUNCTIONS.get(dice.oneOf(0, 1, 2));
         setup.thresholds(
                 dice.spread(256, 1 << 20),
                 dice.chance(0.2) ? dice.spread(512, 64 << 10) : setup.node.queuedBytes(),
@@ -108,7 +113,7 @@ public final class Setup {
                 node.diskReserveBytes(),
                 auditMillis,
                 forgetAfterMillis,
-                directNodes,
+                junctions,
                 node.housekeeping());
         return this;
     }

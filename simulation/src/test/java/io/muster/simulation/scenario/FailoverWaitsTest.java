@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.cluster.PeerNetwork.between;
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +46,12 @@ class FailoverWaitsTest extends Story {
     void aPrimaryThatOnlyItsClientsCanReach() {
         network.drop(around(a));
         assertNobodyWaits(600);
+    }
+
+    @Test
+    void aPrimaryThatOneNodeCannotReach() {
+        network.drop(between(a, c));
+        assertNobodyWaits(1000);
     }
 
     private void call(SimulatedClient client) {

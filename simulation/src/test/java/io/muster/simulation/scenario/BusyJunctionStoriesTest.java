@@ -1,0 +1,93 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A square of six by six, with the primary in its first corner: too few nodes to need junctions at all times. */
+class BusyJunctionStoriesTest extends Story {
+    private static final int WIDTH = 6;
+
+    private final Machine junction = cluster.machineOf(3 * WIDTH);
+    private final Machine home = cluster.machineOf(3 * WIDTH + 4);
+    private final SimulatedClient client = clientOnlyOf(home);
+    private int callsEvery10Millis;
+    private long worstWait;
+
+    @Override
+    Setup setup() {
+        return new Setup(WIDTH * WIDTH).groups(1, 3);
+    }
+
+    @BeforeEach
+    void awaitTheHome() {
+        resultOf(client.call(GET));
+    }
+
+    @Test
+    void f1_callsTakeTheJunctionOnlyWhileTheirNodeIsBusy() {
+        keepCalling(20);
+        assertThat(firstHops()).containsExactly(a);
+        callsEvery10Millis = 30;
+        assertThat(firstHops()).containsExactly(junction);
+        callsEvery10Millis = 20;
+        assertThat(firstHops()).containsExactly(junction);
+        callsEvery10Millis = 10;
+        assertThat(firstHops()).containsExactly(a);
+    }
+
+    @Test
+    void callsGoDirectlyWhenTheJunctionDies() {
+        keepCalling(30);
+        assertThat(firstHops()).containsExactly(junction);
+        junction.cutPower();
+
+        assertThat(firstHops()).contains(a).doesNotContain(cluster.machineOf(4));
+        assertThat(worstWait / MILLISECOND).isLessThan(600);
+    }
+
+    @Test
+    void callsGoDirectlyWhenTheJunctionCannotReachThePrimary() {
+        keepCalling(30);
+        assertThat(firstHops()).containsExactly(junction);
+        network.drop(between(junction, a));
+
+        assertThat(firstHops()).containsExactly(a);
+        assertThat(worstWait / MILLISECOND).isLessThan(600);
+    }
+
+    /** Where the home sends its calls, once it has had a second to settle. */
+    private Set<Machine> firstHops() {
+        world.runFor(SECOND);
+        Set<Machine> hops = new HashSet<>();
+        Cut watch = network.drop(packet -> {
+            if (packet.from().equals(home) && packet.lane() == Lane.DATA) {
+                hops.add(packet.to());
+            }
+            return false;
+        });
+        world.runFor(200 * MILLISECOND);
+        watch.heal();
+        return hops;
+    }
+
+    private void keepCalling(int calls) {
+        callsEvery10Millis = calls;
+        long began = world.now();
+        IntStream.range(0, calls)
+                .forEach(_ -> client.call(GET).then(_ -> worstWait = Math.max(worstWait, world.now() - began)));
+        client.process().after(10 * MILLISECOND, () -> keepCalling(callsEvery10Millis));
+    }
+}
