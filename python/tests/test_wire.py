@@ -94,6 +94,16 @@ def test_clients_given_one_node_spread_evenly_over_those_that_it_lists():
     assert all(2600 < count < 3400 for count in homes.values())
 
 
+@pytest.mark.parametrize(("welcomer", "failures"), [("given:1", 1), ("listed:0", 4)])
+def test_a_client_goes_back_to_its_given_address_later_if_listed_ones_have_worked(welcomer, failures):
+    addresses = Addresses(Settings(("given:1",), "any", "", None, 30, None, None, None, 0))
+    addresses.learn(welcomer, [f"listed:{i}" for i in range(48)])
+    for i in range(failures):
+        assert len({addresses.choose([], 0) for _ in range(100)}) > 1
+        addresses.could_not_reach(f"listed:{i}", 0)
+    assert {addresses.choose([], 0) for _ in range(100)} == {"given:1"}
+
+
 def test_handshake_vectors():
     hello, welcome = VECTORS["hello"], VECTORS["welcome"]
     assert frames.hello(hello["token"]).hex() == hello["hex"]

@@ -8,6 +8,8 @@ from .settings import Settings
 from .timing import NEVER, draw
 
 _AVOIDED_FOR = 5.0
+# Once listed nodes have been reached, one failure must not send a whole fleet to the few that it was given.
+_LISTED_TRIES = 4
 
 
 class Addresses:
@@ -15,10 +17,12 @@ class Addresses:
         self._given = self._known = settings.addresses
         self._nodes = settings.nodes
         self._avoided_until: dict[str, float] = {}
-        self._listed_failed = False
+        self._listed_were_reached = False
+        self._listed_failures = 0
 
     def learn(self, welcomer: str, listed: list[str]) -> None:
-        self._listed_failed = False
+        self._listed_were_reached |= welcomer not in self._given
+        self._listed_failures = 0
         if self._nodes != "only-given":
             self._known = tuple(dict.fromkeys([*self._given, welcomer, *listed]))
 
@@ -33,14 +37,15 @@ class Addresses:
         self._avoided_until[address] = now + _AVOIDED_FOR
 
     def could_not_reach(self, address: str, now: float) -> None:
-        """Nodes may list addresses that cannot be reached from here, so after one of those a given one is next."""
+        """Nodes may list addresses that cannot be reached from here, so when those fail a given one is next."""
         self.suspect(address, now)
-        self._listed_failed = address not in self._given
+        self._listed_failures = 0 if address in self._given else self._listed_failures + 1
 
     def choose(self, in_use: list[str], now: float) -> str | None:
         """A node that is not in use and, if there is any such, not under suspicion."""
         candidates = [address for address in self._given if address not in in_use]
-        back_to_given = self._listed_failed or (self._nodes == "prefer-given" and self._trusted(candidates, now))
+        listed_failed = self._listed_failures >= (_LISTED_TRIES if self._listed_were_reached else 1)
+        back_to_given = listed_failed or (self._nodes == "prefer-given" and self._trusted(candidates, now))
         if not (candidates and back_to_given):
             candidates = [address for address in self._known if address not in in_use]
         trusted = self._trusted(candidates, now)

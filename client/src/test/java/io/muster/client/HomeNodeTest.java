@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -208,6 +209,40 @@ class HomeNodeTest {
         assertThat(homes)
                 .hasSize(3)
                 .allSatisfy((node, clients) -> assertThat(clients).isBetween(250, 350));
+    }
+
+    @Test
+    void o1_aFleetThatIsSentOnAtOnceStaysSpread() {
+        cluster.listed = IntStream.range(0, 48).mapToObj(i -> "n:" + i).toList();
+        List<Muster> fleet = IntStream.range(0, 960)
+                .mapToObj(i -> Muster.builder().addresses("n:0,n:1,n:2").build(cluster))
+                .toList();
+        fleet.forEach(client -> client.latch("done").awaitAsync());
+        cluster.run(2000);
+
+        cluster.listed.subList(36, 48).forEach(cluster.down::add);
+        List.copyOf(cluster.connections).stream()
+                .filter(connection -> !connection.closed)
+                .forEach(connection -> connection.deliver(NodeFrames.moveOn()));
+        cluster.run(1000);
+
+        Map<String, Integer> homes = new HashMap<>();
+        fleet.forEach(client -> homes.merge(client.node().orElseThrow(), 1, Integer::sum));
+        assertThat(homes).allSatisfy((node, clients) -> assertThat(clients).isLessThan(70));
+    }
+
+    @Test
+    void aClientGoesBackToItsGivenAddressWhenAllTheListedNodesHaveGone() {
+        cluster.listed = IntStream.range(0, 200).mapToObj(i -> "old:" + i).toList();
+        Muster client = Muster.builder().addresses("a:1").build(cluster);
+        client.latch("done").awaitAsync();
+        cluster.run(2000);
+        assertThat(client.node()).isNotEqualTo(Optional.of("a:1"));
+
+        cluster.down.addAll(cluster.listed);
+        cluster.connections.get(cluster.connections.size() - 1).breakOff();
+        cluster.run(500);
+        assertThat(client.node()).contains("a:1");
     }
 
     @Test

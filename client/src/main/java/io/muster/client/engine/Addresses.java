@@ -3,20 +3,26 @@ package io.muster.client.engine;
 import io.muster.client.engine.Settings.Homes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses nodes among those that the client was given and those that its last welcome listed. */
 final class Addresses {
+    /** Once listed nodes have been reached, one failure must not send a whole fleet to the few that it was given. */
+    private static final int LISTED_TRIES = 4;
+
     private final List<String> given;
     private final Homes homes;
     private final Suspects suspects;
     private final RandomGenerator random;
     private List<String> known;
-    private boolean listedFailed;
+    private boolean listedWereReached;
+    private int listedFailures;
 
     Addresses(Settings settings, Suspects suspects, RandomGenerator random) {
         given = settings.addresses();
@@ -27,7 +33,8 @@ final class Addresses {
     }
 
     void learn(String welcomer, List<String> listed) {
-        listedFailed = false;
+        listedWereReached |= !given.contains(welcomer);
+        listedFailures = 0;
         if (homes != Homes.ONLY_GIVEN) {
             Set<String> all = new LinkedHashSet<>(given);
             all.add(welcomer);
@@ -45,26 +52,22 @@ final class Addresses {
         return known.size() > 3;
     }
 
-    /** Nodes may list addresses that cannot be reached from here, so after one of those fails a given one is next. */
+    /** Nodes may list addresses that cannot be reached from here, so when those fail a given one is next. */
     void couldNotReach(String address, long now) {
         suspects.of(address).suspect(now);
-        listedFailed = !given.contains(address);
+        listedFailures = given.contains(address) ? 0 : listedFailures + 1;
     }
 
     /** A node that is not in use and, if there is any such, not under suspicion. */
     @Nullable
     String choose(List<String> inUse, long now) {
-        boolean backToGiven = listedFailed
+        boolean backToGiven = listedFailures >= (listedWereReached ? LISTED_TRIES : 1)
                 || (homes == Homes.PREFER_GIVEN && !trusted(given, inUse, now).isEmpty());
         List<String> candidates = new ArrayList<>(backToGiven && !inUse.containsAll(given) ? given : known);
         candidates.removeAll(inUse);
         List<String> trusted = trusted(candidates, inUse, now);
-        if (!trusted.isEmpty()) {
-            return trusted.get(random.nextInt(trusted.size()));
-        }
-        Comparator<String> longestAgo =
-                Comparator.comparingLong(address -> suspects.of(address).avoidedUntil());
-        return candidates.stream().min(longestAgo).orElse(null);
+        List<String> best = trusted.isEmpty() ? suspectedLongestAgo(candidates) : trusted;
+        return best.isEmpty() ? null : best.get(random.nextInt(best.size()));
     }
 
     /** Where a client should go from its first node so that clients given few addresses spread evenly, if anywhere. */
@@ -76,6 +79,17 @@ final class Addresses {
         List<String> trusted = trusted(listed, List.of(), now);
         String drawn = trusted.isEmpty() ? first : trusted.get(random.nextInt(trusted.size()));
         return drawn.equals(first) ? null : drawn;
+    }
+
+    /** Half of them, since the clients of a process share their suspicions and would all pick the same one. */
+    private List<String> suspectedLongestAgo(List<String> candidates) {
+        Map<String, Long> avoidedUntil = new HashMap<>(); // A copy, as other threads may change it during the sort.
+        candidates.forEach(
+                address -> avoidedUntil.put(address, suspects.of(address).avoidedUntil()));
+        return candidates.stream()
+                .sorted(Comparator.comparing(avoidedUntil::get))
+                .limit(Math.max(1, candidates.size() / 2))
+                .toList();
     }
 
     private List<String> trusted(List<String> candidates, List<String> inUse, long now) {
