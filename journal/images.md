@@ -59,6 +59,28 @@ each group about every 23 s under `mix`. The compiler sees these branches while 
 backups, splits and an idle node's saves go as fast as before. The price is more writing under a light load, up to one
 byte of snapshot for each byte of log.
 
+## A leisurely save kept a repair waiting
+
+On 48 machines under `mix` at 300,000/s, every group was repaired within 6 s of a node being given up, except the hot one:
+36 s, and only once the load had stopped. An earlier move of it took 26 s against 14.
+
+A group has one image open at a time, so its upload waited for its save. And the save went at leisure, because only an upload
+that had begun counted as somebody waiting. The primary's heap shows an image opened at the start of each stall and the
+next at its end, and the receiver's CPU rose only then. The hot group's image was large: with `--parked`, each client's wait
+holds its floor, so the group keeps a record of every call. On one machine at 100,000/s its state grew from 20 to 66 MB in
+under a minute, and a save of 14 MB took 7.7 s for 0.18 s of work. A save could also follow a save, before the next request came.
+
+We had suspected the catch-up throttle, the upload's window and `keepsUp`. None was changed: next to nothing was being sent.
+
+| Choice | `BusyRefillTest` |
+|---|---|
+| The upload waits for the save | Not refilled in 60 s |
+| The upload always cancels the save | 380 ms; but uploads that keep failing let the log pass three times its limit |
+| It cancels a leisurely save. One at full speed ends first, and no other follows it (kept) | 380 ms, and the log stays under that |
+
+Hurrying the save without cancelling it was not built: the wait would be two images long. The simulator had hidden all
+this, because work takes no time there and so earns no rest. That story charges 2 ms for a chunk.
+
 ## What still pauses
 
 - A split visits every client and record, because floors are copied and records go by slot: 7-12 ms for 6,000 named

@@ -34,6 +34,10 @@ final class Snapshots {
 
     private final List<Download> downloads = new ArrayList<>();
     private final Map<Request, Long> requestedAt = new HashMap<>();
+
+    /** Groups whose upload waits for a save. They begin no other, or saves in a row would keep it waiting for ever. */
+    private final Map<Integer, Long> wantedAt = new HashMap<>();
+
     private long nextPlanAt;
     private long restUntilNanos;
     private int nextJob;
@@ -53,7 +57,11 @@ final class Snapshots {
         if (!group.hasState() || requestedAt.put(request, services.clock().now()) == null) {
             return;
         }
-        if (isFree(group) && jobs.stream().filter(Upload.class::isInstance).count() < MAX_UPLOADS) {
+        if (jobOf(group) instanceof ImageJob.Save && policy.leisure() == 0) {
+            wantedAt.put(id, services.clock().now()); // The log must be freed, and the save is at full speed.
+        } else if (givesWayToUpload(group)
+                && jobs.stream().filter(Upload.class::isInstance).count() < MAX_UPLOADS) {
+            wantedAt.remove(id);
             start(group, () -> new Upload(group, node, services));
         }
     }
@@ -131,6 +139,7 @@ final class Snapshots {
         if (now >= nextPlanAt) {
             nextPlanAt = now + PLAN_EVERY_MILLIS;
             requestedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);
+            wantedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);
             planSave();
         }
     }
@@ -184,7 +193,7 @@ final class Snapshots {
 
     private void planSave() {
         policy.review();
-        Group group = jobs.stream().anyMatch(ImageJob.Save.class::isInstance) ? null : policy.next(this::isFree);
+        Group group = jobs.stream().anyMatch(ImageJob.Save.class::isInstance) ? null : policy.next(this::maySave);
         if (group != null) {
             start(group, () -> new ImageJob.Save(group, services.store()));
         }
@@ -193,6 +202,15 @@ final class Snapshots {
     private void start(Group group, Supplier<ImageJob> job) {
         cancel(group);
         jobs.add(job.get());
+    }
+
+    /** A busy group's save at leisure can take half a minute, which a group that lacks a replica cannot spare. */
+    private boolean givesWayToUpload(Group group) {
+        return isFree(group) || jobOf(group) instanceof ImageJob.Save;
+    }
+
+    private boolean maySave(Group group) {
+        return isFree(group) && !wantedAt.containsKey(group.id);
     }
 
     /** An audit gives way to anything else. */

@@ -3,10 +3,14 @@ package io.muster.node.group;
 import io.muster.node.Lane;
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sends a snapshot to a peer, no faster than the peer takes it. Any loss ends it, and the peer asks again. */
 final class Upload extends ImageJob {
     static final long STALL_MILLIS = 2000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
 
     private static final int WINDOW_CHUNKS = 64;
 
@@ -56,6 +60,8 @@ final class Upload extends ImageJob {
     @Override
     void end(long digest) {
         write(new byte[0]);
+        long millis = services.clock().now() - startedAt;
+        LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
     }
 
     @Override

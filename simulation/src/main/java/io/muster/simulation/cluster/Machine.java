@@ -36,6 +36,7 @@ public final class Machine {
     private boolean wanted;
     private boolean retired;
     private long hiddenFromClientsUntil;
+    private long chunkCost;
     private long packetsSent;
     private long bytesSent;
 
@@ -110,6 +111,17 @@ public final class Machine {
 
     long hiddenFromClientsUntil() {
         return hiddenFromClientsUntil;
+    }
+
+    /** Work takes no simulated time. With this, each chunk of an image does by the node's clock, so the node paces it. */
+    public void chargeForChunks(long cost) {
+        chunkCost = cost;
+    }
+
+    void madeChunk() {
+        if (process != null) {
+            process.jumpClock(chunkCost);
+        }
     }
 
     /** A founder writes its empty replicas until that is durable, and never once its node has run. */

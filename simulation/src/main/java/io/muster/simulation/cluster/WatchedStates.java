@@ -157,6 +157,7 @@ final class WatchedStates implements GroupState.Factory {
                 public byte @Nullable [] nextChunk() {
                     byte[] chunk = image.nextChunk();
                     imageOpen = chunk != null;
+                    machine.madeChunk();
                     return chunk;
                 }
 
