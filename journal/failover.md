@@ -68,6 +68,34 @@ The wait of 1.2 s after a healing is put down to TCP's back-off, which the simul
 is unacknowledged for 1.5 s, and a node gets its groups back only after 2 s.
 None of the three was run again on separate machines, so that last cure is untested.
 
+## Slow disks
+
+On separate machines, a primary's disk was capped so that a sync took 400 to 500 ms. That cost callers nothing, since two
+backups make a majority, so it did not matter that the node handed over only after 2.8 s. But between stalls it counted as fit, and
+was handed its groups back. Its election waited for that disk, and callers waited 1.3 s.
+
+A sync of over a quarter of the election timeout now marks the disk as slow. The mark stays for a second plus as long as the
+slowness lasted, and 10 s at most. A primary hands over to such a node only if it must, or if its own disk is slow too.
+Calling the node unfit would have been simpler, but a group with two unfit backups counts as having no primary, and cannot finish a move.
+
+Making every disk slow in the simulator showed an older fault. A candidate gave up on a vote that was still waiting for the
+voter's disk, and began another term, for which the voter had to sync again. Now a late vote still counts, and a voter
+refuses pre-votes until its vote is durable. And a stalled primary waits four timeouts before it settles for a slow
+successor, as disks that all stalled now and then passed the group round.
+
+Worst waits in simulated time. The last four rows are ranges over eight runs, and "before" already has the mark. A call that
+needs a slow disk takes up to two of its syncs in any case.
+
+| Time between syncs | Before | After |
+|---|---|---|
+| 440 ms on the preferred primary (`SlowDiskWaitsTest`) | 673 ms | 8 ms |
+| 400 ms on one backup, and the primary is killed | 0.8-1.5 s | 0.8-0.9 s |
+| The same with 900 ms | 1.8-4.8 s | 1.8-3.8 s |
+| 400 ms on every disk, and the primary is killed | 2.5-4.9 s | 1.6-2.0 s |
+| The same with 900 ms | 12-75 s | 3.4-4.3 s |
+
+A disk that turns slow just as it is handed a group is not known in time. That cost up to 700 ms.
+
 ## Rolling restarts
 
 A stopping node used to refuse calls at once, so its 2,000 clients all waited for new connections together. Now it serves

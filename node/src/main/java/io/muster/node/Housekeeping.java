@@ -48,8 +48,9 @@ record Housekeeping(
     }
 
     @Override
-    public void handOver(int group, int node) {
-        withGroup(group, found -> found.handOver(node));
+    public boolean handOver(int group, int node) {
+        Group found = groups.find(group);
+        return found != null && found.handOver(node);
     }
 
     @Override

@@ -32,8 +32,8 @@ public interface LocalNode {
      */
     void moveTo(int group, long planVersion, List<Integer> voters);
 
-    /** If this node is the group's primary and the other is a voter that is keeping up, makes that the primary. */
-    void handOver(int group, int node);
+    /** Begins to make the other node the primary, and returns true, if this node is it and the other is ready. */
+    boolean handOver(int group, int node);
 
     /** If this node is the primary of a group that owns the slot and is not moving, splits it there. */
     void split(int group, int slot);

@@ -92,10 +92,9 @@ final class Primaries {
         if (seen.preferredReadySince - seen.handedOverAt > 4 * seen.calmMillis) {
             seen.calmMillis = CALM_MILLIS;
         }
-        if (now - seen.preferredReadySince < seen.calmMillis) {
+        if (now - seen.preferredReadySince < seen.calmMillis || !node.handOver(group.id(), preferred)) {
             return false;
         }
-        node.handOver(group.id(), preferred);
         seen.handedOverAt = now;
         seen.calmMillis = Math.min(2 * seen.calmMillis, MAX_CALM_MILLIS);
         seen.preferredReadySince = Long.MAX_VALUE;

@@ -111,12 +111,14 @@ final class FakeNode implements LocalNode {
     }
 
     @Override
-    public void handOver(int group, int node) {
+    public boolean handOver(int group, int node) {
         FakeGroup handed = groups.get(group);
-        if (handed.primary == id() && handed.voters.contains(node) && reaches(node)) {
+        boolean possible = handed.primary == id() && handed.voters.contains(node) && reaches(node);
+        if (possible) {
             cluster.handOvers++;
             handed.lead(node);
         }
+        return possible;
     }
 
     @Override

@@ -21,7 +21,11 @@ final class Election {
     }
 
     private final RaftState state;
-    private final Set<Integer> supporters = new HashSet<>();
+    private final Set<Integer> preVotes = new HashSet<>();
+
+    /** They still count during the next pre-vote, since a slow disk's vote comes late. */
+    private final Set<Integer> votes = new HashSet<>();
+
     private Stage stage = Stage.NONE;
     private long nextAttemptAt;
     private int attempts;
@@ -37,6 +41,7 @@ final class Election {
     /** There is a leader, or a newer term. */
     void withdraw() {
         stage = Stage.NONE;
+        votes.clear();
     }
 
     void onLeaderFound() {
@@ -69,10 +74,11 @@ final class Election {
             // The vote has not even left. Counting this time would let a slow disk end every election early.
             nextAttemptAt = Math.max(nextAttemptAt, state.host.now() + state.timing.electionMillis() / 2);
         } else if (state.host.now() >= nextAttemptAt && mayStand()) {
-            begin(Stage.PRE_VOTE);
+            stage = Stage.PRE_VOTE;
+            preVotes.clear();
             retryAfter(FIRST_RETRY_MILLIS);
             requestVotes();
-            count(state.self);
+            countPreVote(state.self);
         }
     }
 
@@ -84,15 +90,20 @@ final class Election {
         state.enterTerm(state.term() + 1);
         state.voteFor(state.self);
         voteTicket = state.host.written();
-        begin(Stage.VOTE);
+        stage = Stage.VOTE;
+        votes.clear();
+        votes.add(state.self);
         retryAfter(state.timing.electionMillis() / 2);
         requestVotes();
-        count(state.self);
     }
 
     /** A sole voter must wait for its disk too, or after a power loss it could lead the same term again. */
     boolean isWon() {
-        return stage == Stage.VOTE && hasMajority() && isVoteDurable();
+        return isCandidate() && isMajority(votes) && isVoteDurable();
+    }
+
+    private boolean isCandidate() {
+        return !votes.isEmpty();
     }
 
     private boolean isVoteDurable() {
@@ -102,7 +113,8 @@ final class Election {
     void onRequest(int from, VoteRequest request, boolean hasLeader) {
         boolean current = state.isTrusted() && request.term() == state.term();
         boolean advanced = !request.last().isBefore(state.log.last());
-        boolean granted = current && advanced && (request.pre() ? !hasLeader : state.voteFor(from));
+        // While this replica's vote waits for the disk, a new term would only undo an election that is under way.
+        boolean granted = current && advanced && (request.pre() ? !hasLeader && isVoteDurable() : state.voteFor(from));
         if (granted) {
             voteTicket = request.pre() ? voteTicket : state.host.written();
             long wait = request.pre() ? FIRST_RETRY_MILLIS : state.timing.electionMillis() / 2;
@@ -117,8 +129,13 @@ final class Election {
     }
 
     void onVote(int from, Vote vote) {
-        if (vote.granted() && vote.askedTerm() == state.term() && stage == (vote.pre() ? Stage.PRE_VOTE : Stage.VOTE)) {
-            count(from);
+        if (!vote.granted() || vote.askedTerm() != state.term()) {
+            return;
+        }
+        if (vote.pre() && stage == Stage.PRE_VOTE) {
+            countPreVote(from);
+        } else if (!vote.pre() && isCandidate()) {
+            votes.add(from);
         }
     }
 
@@ -128,11 +145,6 @@ final class Election {
                 && state.host.isFitToLead()
                 && (state.log.membership().isVoter(state.self)
                         || state.committedMembership().isVoter(state.self));
-    }
-
-    private void begin(Stage next) {
-        stage = next;
-        supporters.clear();
     }
 
     /** Waits longer after each failure, so that slow disks and links can finish an election too. */
@@ -158,14 +170,14 @@ final class Election {
         }
     }
 
-    private void count(int supporter) {
-        supporters.add(supporter);
-        if (stage == Stage.PRE_VOTE && hasMajority()) {
+    private void countPreVote(int supporter) {
+        preVotes.add(supporter);
+        if (isMajority(preVotes)) {
             standNow();
         }
     }
 
-    private boolean hasMajority() {
+    private boolean isMajority(Set<Integer> supporters) {
         Membership membership = state.log.membership();
         return membership.voters().stream().filter(supporters::contains).count() >= membership.majority();
     }

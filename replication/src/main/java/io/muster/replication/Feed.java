@@ -29,7 +29,7 @@ final class Feed {
     long supportedAt;
 
     boolean trusted;
-    boolean fit;
+    Fitness fitness = Fitness.UNFIT;
     boolean full;
 
     /** The last index known to be in the member's log, or guessed to be: where the window starts. */
@@ -49,7 +49,7 @@ final class Feed {
         life = ack.life();
         heardAt = now;
         trusted = ack.trusted();
-        fit = ack.fit();
+        fitness = ack.fitness();
         full = ack.full();
         if (trusted) {
             supportedAt = now;
@@ -65,6 +65,10 @@ final class Feed {
             sentIndex = Math.min(sentIndex, ack.index());
             windowStart = sentIndex;
         }
+    }
+
+    boolean isFit() {
+        return trusted && fitness != Fitness.UNFIT;
     }
 
     boolean hasAnswered() {

@@ -107,6 +107,13 @@ final class Follower {
                 state.durableIndex(), Math.max(matchedIndex, sameEra ? commit : Math.min(commit, leaderCommit)));
     }
 
+    private static Fitness fitness(ReplicaHost host) {
+        if (!host.isFitToLead() || host.isCatchingUp()) {
+            return Fitness.UNFIT;
+        }
+        return host.isDiskSlow() ? Fitness.SLOW : Fitness.FIT;
+    }
+
     private void send(boolean accepted, long index, boolean urgent) {
         ReplicaHost host = state.host;
         host.send(
@@ -119,7 +126,7 @@ final class Follower {
                         round,
                         epoch,
                         state.isTrusted(),
-                        host.isFitToLead() && !host.isCatchingUp(),
+                        fitness(host),
                         host.isFull(),
                         urgent));
     }

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Leads a group for one term: replicates entries, commits them, confirms reads and hands over. */
 public final class Leader {
+    private static final Comparator<Feed> BY_CLAIM_TO_LEAD =
+            Comparator.<Feed, Fitness>comparing(feed -> feed.fitness).thenComparingLong(feed -> feed.matchIndex);
+
+    /** Electing a slow disk costs more than a stall of this many timeouts, which may only be another slow disk's. */
+    private static final int SLOW_HEIR_TIMEOUTS = 4;
+
     private final RaftState state;
     private final Log log;
     private final List<Feed> feeds = new ArrayList<>();
@@ -30,10 +36,12 @@ public final class Leader {
     private int successor = Replica.NOBODY;
     private long handOverDeadline;
     private long nextHandOverAt;
+    private long fitAt;
 
     Leader(RaftState state) {
         this.state = state;
         log = state.log;
+        fitAt = state.host.now();
         matchFeedsToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
         state.append(new Entry(state.term(), new byte[] {Entry.NEW_TERM}));
@@ -83,26 +91,23 @@ public final class Leader {
     /** Members that are silent, recovering, stopping or far behind. */
     public List<Integer> lagging() {
         return feeds.stream()
-                .filter(feed -> !feed.trusted || !feed.fit || !keepsUp(feed))
+                .filter(feed -> !feed.isFit() || !keepsUp(feed))
                 .map(feed -> feed.node)
                 .toList();
     }
 
     /** Whether some other voter is alive and fit to lead. */
     public boolean hasHeir() {
-        return voterFeeds.stream().anyMatch(feed -> feed.trusted && feed.fit && isAlive(feed));
+        return voterFeeds.stream().anyMatch(feed -> feed.isFit() && isAlive(feed));
     }
 
-    /** Starts to make the node the leader, if it is a voter that could take over at once. */
-    public void handOver(int node) {
+    /** Starts to make the node the leader, and returns true, if it could take over at once and its disk is no worse. */
+    public boolean handOver(int node) {
         Feed feed = feedOf(node);
-        long now = state.host.now();
-        if (acceptsProposals() && now >= nextHandOverAt && feed != null && couldLead(feed)) {
-            successor = node;
-            handOverDeadline = now + state.timing.electionMillis();
-            nextHandOverAt = handOverDeadline + state.timing.electionMillis();
-            offerTakeOver(feed);
-        }
+        return feed != null
+                && couldLead(feed)
+                && (feed.fitness == Fitness.FIT || state.host.isDiskSlow())
+                && beginHandOver(feed);
     }
 
     /** Whether the membership may change or the group split: one change at a time, after a commit in this term (M1). */
@@ -128,8 +133,8 @@ public final class Leader {
     void handOverToAny(List<Integer> candidates) {
         voterFeeds.stream()
                 .filter(feed -> candidates.contains(feed.node) && couldLead(feed))
-                .max(Comparator.comparingLong(feed -> feed.matchIndex))
-                .ifPresent(feed -> handOver(feed.node));
+                .max(BY_CLAIM_TO_LEAD)
+                .ifPresent(this::beginHandOver);
     }
 
     void onAck(int from, Ack ack) {
@@ -161,7 +166,7 @@ public final class Leader {
     void onLinkClosed(int node) {
         Feed feed = feedOf(node);
         if (feed != null) {
-            feed.fit = false;
+            feed.fitness = Fitness.UNFIT;
         }
         if (node == successor) {
             successor = Replica.NOBODY;
@@ -174,7 +179,9 @@ public final class Leader {
         if (now >= handOverDeadline) {
             successor = Replica.NOBODY;
         }
-        if (!state.host.isFitToLead()) {
+        if (state.host.isFitToLead()) {
+            fitAt = now;
+        } else if (now - fitAt >= SLOW_HEIR_TIMEOUTS * state.timing.electionMillis() || hasPromptHeir()) {
             handOverToAny(log.membership().voters());
         }
         // Beats fall on the same ticks in every group, so that each peer gets them in one packet.
@@ -191,8 +198,8 @@ public final class Leader {
     /** Backups that still hear a leader who cannot hear them would otherwise wait out a whole timeout more. */
     void resign() {
         voterFeeds.stream()
-                .filter(feed -> feed.trusted && feed.fit)
-                .max(Comparator.comparingLong(feed -> feed.matchIndex))
+                .filter(Feed::isFit)
+                .max(BY_CLAIM_TO_LEAD)
                 .ifPresent(feed -> state.host.send(feed.node, new TakeOver(state.term())));
     }
 
@@ -265,7 +272,24 @@ public final class Leader {
     }
 
     private boolean couldLead(Feed feed) {
-        return feed.trusted && feed.fit && keepsUp(feed) && log.membership().isVoter(feed.node);
+        return feed.isFit() && keepsUp(feed) && log.membership().isVoter(feed.node);
+    }
+
+    private boolean hasPromptHeir() {
+        return voterFeeds.stream().anyMatch(feed -> feed.fitness == Fitness.FIT && couldLead(feed));
+    }
+
+    private boolean beginHandOver(Feed feed) {
+        long now = state.host.now();
+        if (!acceptsProposals() || now < nextHandOverAt) {
+            return false;
+        }
+        successor = feed.node;
+        // The last entries may wait for two syncs there, and a slow disk's take up to a timeout each.
+        handOverDeadline = now + (feed.fitness == Fitness.SLOW ? 2 : 1) * state.timing.electionMillis();
+        nextHandOverAt = handOverDeadline + state.timing.electionMillis();
+        offerTakeOver(feed);
+        return true;
     }
 
     private void offerTakeOver(Feed feed) {

@@ -37,7 +37,7 @@ public sealed interface Message {
      * @param life names this run of the replica
      * @param index if accepted, the log is durable and equal to the leader's up to here; if not, where to resume
      * @param trusted false while recovering, when neither the index nor the round may be counted
-     * @param fit whether the sender could lead
+     * @param fitness how well the sender could lead
      * @param full whether the sender is short of memory or disk
      */
     record Ack(
@@ -48,7 +48,7 @@ public sealed interface Message {
             long round,
             long epoch,
             boolean trusted,
-            boolean fit,
+            Fitness fitness,
             boolean full,
             boolean isUrgent)
             implements Message {}

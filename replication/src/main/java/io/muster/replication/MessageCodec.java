@@ -29,6 +29,9 @@ public final class MessageCodec {
     private static final int COPY = 8;
     private static final int ADMISSION = 9;
 
+    /** Nodes of an earlier build read any code but 0 as fit. */
+    private static final List<Fitness> FITNESS_BY_CODE = List.of(Fitness.UNFIT, Fitness.FIT, Fitness.SLOW);
+
     private MessageCodec() {}
 
     public static void write(ByteWriter out, Message message) {
@@ -47,7 +50,10 @@ public final class MessageCodec {
                         .varint(m.index())
                         .varint(m.round())
                         .varint(m.epoch());
-                out.bool(m.trusted()).bool(m.fit()).bool(m.full()).bool(m.isUrgent());
+                out.bool(m.trusted())
+                        .u8(FITNESS_BY_CODE.indexOf(m.fitness()))
+                        .bool(m.full())
+                        .bool(m.isUrgent());
             }
             case VoteRequest m -> m.last().write(out.u8(VOTE_REQUEST).bool(m.pre()));
             case Vote m -> out.u8(VOTE).bool(m.pre()).varint(m.askedTerm()).bool(m.granted());
@@ -97,7 +103,7 @@ public final class MessageCodec {
                         in.varint(),
                         in.varint(),
                         in.bool(),
-                        in.bool(),
+                        FITNESS_BY_CODE.get(in.upTo(FITNESS_BY_CODE.size() - 1)),
                         in.bool(),
                         in.bool());
             case VOTE_REQUEST -> new VoteRequest(term, in.bool(), Position.read(in));

@@ -84,6 +84,7 @@ final class FakeGroup {
         /** No write ends, and the node has not noticed yet. */
         boolean diskLags;
 
+        boolean diskIsSlow;
         boolean linksBusy;
         Membership removedBy;
         boolean superseded;
@@ -232,6 +233,11 @@ final class FakeGroup {
         @Override
         public boolean isFitToLead() {
             return !diskHangs;
+        }
+
+        @Override
+        public boolean isDiskSlow() {
+            return diskIsSlow;
         }
 
         @Override

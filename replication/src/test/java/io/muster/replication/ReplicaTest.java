@@ -67,6 +67,15 @@ class ReplicaTest {
     }
 
     @Test
+    void aLeaderThatMustHandOverPassesOverABackupWhoseDiskIsSlow() {
+        b.diskIsSlow = true;
+        group.run(200);
+        a.diskHangs = true;
+        group.run(100);
+        assertThat(group.leaders()).containsExactly(c);
+    }
+
+    @Test
     void aLeaderDoesNotStandAgainstItsSuccessorWhoseDiskIsSlow() {
         b.diskLags = true;
         a.replica.leader().handOver(b.id);

@@ -9,11 +9,19 @@ import org.slf4j.LoggerFactory;
 public final class Condition {
     private static final Logger LOG = LoggerFactory.getLogger(Condition.class);
 
+    /** A slow disk must be prompt for as long as it was slow, and this much more, so that a lull does not count. */
+    private static final long SHORTEST_DOUBT_MILLIS = 1000;
+
+    private static final long LONGEST_DOUBT_MILLIS = 10_000;
+
     private final Store store;
     private final NodeSettings settings;
     private long awaitedTicket;
     private long lastSynced;
     private long waitingSince;
+    private long slowSince;
+    private long slowUntil;
+    private boolean slow;
     private boolean stalled;
     private boolean stopping;
     private boolean catchingUp;
@@ -55,13 +63,12 @@ public final class Condition {
         return !stalled && !stopping;
     }
 
+    boolean isDiskSlow() {
+        return slow;
+    }
+
     void update(long now, long totalStateBytes, long roomForSnapshots) {
-        if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
-            awaitedTicket = store.written();
-            lastSynced = store.synced();
-            waitingSince = now;
-        }
-        stalled = now - waitingSince > settings.timing().electionMillis();
+        timeSyncs(now);
         stateBytes = totalStateBytes;
         diskLow = store.freeBytes() < settings.diskReserveBytes() + roomForSnapshots;
         boolean nowFull = diskLow || stateBytes > settings.stateBytes();
@@ -71,5 +78,24 @@ public final class Condition {
                     diskLow ? "disk" : "memory");
         }
         full = nowFull;
+    }
+
+    private void timeSyncs(long now) {
+        if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
+            awaitedTicket = store.written();
+            lastSynced = store.synced();
+            waitingSince = now;
+        }
+        long electionMillis = settings.timing().electionMillis();
+        stalled = now - waitingSince > electionMillis;
+        // Taking over costs up to four syncs: for the last entries and for the vote, each behind one under way.
+        if (now - waitingSince > electionMillis / 4) {
+            slowSince = slow ? slowSince : now;
+            slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + now - slowSince, LONGEST_DOUBT_MILLIS);
+        }
+        if (slow != now < slowUntil) {
+            slow = !slow;
+            LOG.info(slow ? "The disk is slow: declining primaries" : "The disk is prompt again");
+        }
     }
 }

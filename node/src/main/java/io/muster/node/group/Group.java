@@ -97,8 +97,10 @@ public final class Group {
         asPrimary(leading -> leading.leader.moveTo(planVersion, voters));
     }
 
-    public void handOver(int node) {
-        asPrimary(leading -> leading.leader.handOver(node));
+    public boolean handOver(int node) {
+        groups.activate(this);
+        Leader leader = replica.leader();
+        return leader != null && leader.handOver(node);
     }
 
     public void split(int slot) {

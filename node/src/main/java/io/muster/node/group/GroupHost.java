@@ -105,6 +105,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isDiskSlow() {
+        return services.condition().isDiskSlow();
+    }
+
+    @Override
     public boolean isFull() {
         return services.condition().isFull();
     }

@@ -16,6 +16,7 @@ public final class Drive {
     private final long latency;
     private final List<Runnable> underWay = new ArrayList<>();
     private long stalledUntil;
+    private long slowness;
 
     Drive(World world, long latency) {
         this.world = world;
@@ -37,11 +38,16 @@ public final class Drive {
         stalledUntil = 0;
     }
 
+    /** Each write, sync and look at the free space takes this much longer, until it is set to 0. */
+    public void slowBy(long delay) {
+        slowness = delay;
+    }
+
     Executor writerFor(SimulatedProcess process) {
         return task -> {
             if (process.isAlive()) {
                 underWay.add(task);
-                runWhenReady(process, task, dice.nextLong(latency / 2, 2 * latency));
+                runWhenReady(process, task, slowness + dice.nextLong(latency / 2, 2 * latency));
             }
         };
     }
