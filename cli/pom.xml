@@ -62,6 +62,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <classesDirectory>${project.build.directory}/muster.jar</classesDirectory>
+          <!-- The longest class, faults.FaultsIT, goes first, so that the forks end at about the same time. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
           </systemPropertyVariables>
