@@ -12,7 +12,10 @@ import java.util.List;
  * link never waits, and nor does any in a small cluster. Owned by the node thread.
  */
 final class LinkPacer {
-    private static final long GAP_NANOS_PER_LINK = 50_000;
+    /** A smaller machine can afford fewer packets. Past four cores, the one node thread is the limit. */
+    private static final long GAP_NANOS_PER_LINK =
+            200_000 / Math.min(Runtime.getRuntime().availableProcessors(), 4);
+
     private static final long LONGEST_GAP_NANOS = MILLISECONDS.toNanos(10);
     private static final int UNPACED_LINKS = 4;
     private static final long CENSUS_NANOS = MILLISECONDS.toNanos(100);
