@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +25,7 @@ final class SocketNode implements AutoCloseable {
 
     private final ServerSocket server;
     private final Queue<Socket> sockets = new ConcurrentLinkedQueue<>();
+    private final CompletableFuture<Boolean> stoppedAccepting = new CompletableFuture<>();
     private final AtomicLong ids = new AtomicLong();
 
     interface Step {
@@ -37,10 +39,14 @@ final class SocketNode implements AutoCloseable {
     SocketNode(ServerSocketFactory factory) throws IOException {
         server = factory.createServerSocket(0, 1024, InetAddress.getLoopbackAddress());
         inBackground(() -> {
-            while (true) {
-                Socket socket = server.accept();
-                sockets.add(socket);
-                inBackground(() -> serve(socket));
+            try {
+                while (true) {
+                    Socket socket = server.accept();
+                    sockets.add(socket);
+                    inBackground(() -> serve(socket));
+                }
+            } finally {
+                stoppedAccepting.complete(true);
             }
         });
     }
@@ -62,6 +68,7 @@ final class SocketNode implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+        stoppedAccepting.join(); // The port stays open for as long as a thread is in accept().
         dropConnections();
     }
 
