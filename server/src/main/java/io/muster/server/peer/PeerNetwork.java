@@ -59,7 +59,7 @@ public final class PeerNetwork implements Network {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        // Nothing stands between a link and its socket.
+                        channel.pipeline().addLast(new ResetCloser());
                     }
                 });
         nodeThread.every(bounds.idleMillis(), () -> peers.values().forEach(Peer::retireIdleLinks));
@@ -110,6 +110,7 @@ public final class PeerNetwork implements Network {
 
     /** Takes over a connection, from the thread that read its greeting. The peer sends no more until we answer. */
     public void adopt(Channel channel, PeerHello hello) {
+        channel.pipeline().addLast(new ResetCloser());
         channel.deregister()
                 .addListener(_ -> thread.loop()
                         .register(channel)
