@@ -14,7 +14,7 @@ counter-examples, most of which are now tests; the alternatives were not built.
 | The node makes an id for each connection. A call takes its id when first sent and keeps it. | An id made by the client is copied with a snapshot, and the clones all get one tree index. |
 | After 5 s without news of cluster time, the client pings before it stamps a call. | Sending at once and letting the relay turn back a stale stamp. If the connection died in the freeze, the copy counts as sent, can never be restamped, and may be refused as expired. |
 | A wait whose caller gave up stays under way, and its result is kept for the next equal await. | Only remembering its number. The floor is then held until the caller awaits again, which may be never. |
-| When 262,144 results are held up by one unanswered call, the client reconnects for a new id. | Nothing: one endless wait would make groups keep every later result of that client. |
+| When one unanswered call holds up results for long, the client [reconnects for a new id](exactly-once.md#a-long-wait-holds-the-floor). | Nothing: one endless wait would make groups keep every later result of that client. |
 
 ## Named clients
 

@@ -60,3 +60,27 @@ gain is not established.
 A wrong guess: that few instructions would be enough. Uniform calls cost ten times what hot ones do, which points to
 cache misses: table, wrapper, name and object, and as many again for the client, as each group has its own 6,000.
 Touching a whole batch's objects in a tight loop before applying it would overlap those misses. It has not been tried.
+
+## A long wait holds the floor
+
+A client whose oldest call is a barrier cannot raise its floor, so groups keep 48 bytes for each of its later calls. The
+only bound was a move to a new id at 262,144 results, which for 6,000 clients comes to 75 GB.
+
+A lower count alone would have a fast client reconnect all the time. Age alone has a price too: a group keeps the old
+id's results for two minutes, where a rising floor would have freed them as the wait ended. A fleet that moved on each
+of its 20 s waits would so hold more than one that never moved. Neither was built. The rule in
+[the protocol](../docs/protocol.md#generated-ids) takes age or count, and demands both within two minutes of a move.
+
+One node's `state_bytes` under `muster bench mix --objects 10000` with every client parked, on three local nodes of two
+cores that each held every group. One run each, with no failed call or violation:
+
+| Clients, and calls a second each | Rule | 20 s | 40 s | 90 s | 150 s |
+|---|---|---|---|---|---|
+| 6,000 at 20 | Count only | 103 MB | 200 MB | 441 MB | |
+| | Age or count | 106 MB | 111 MB | 111 MB | 26 MB |
+| 2,000 at 50 | Count only | 78 MB | 158 MB | | |
+| | Age or count | 57 MB | 57 MB | | |
+
+These cores could not keep up with 6,000 clients at 50. The group that has the wait keeps its share of the old id's
+results until the wait has ended. A second long wait that begins just after a move holds up to two minutes of calls:
+by arithmetic, 1.7 GB over all groups if 6,000 clients at 50 calls a second all do so.

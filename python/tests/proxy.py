@@ -10,6 +10,7 @@ class Proxy:
         self.lose_replies = False
         self.piece_bytes = 1 << 16
         self.sent = bytearray()
+        self.connections = 0
         self._node = node.split(":")
         self._writers = []
         self._loop = asyncio.new_event_loop()
@@ -45,6 +46,7 @@ class Proxy:
         return asyncio.run_coroutine_threadsafe(coroutine, self._loop).result()
 
     async def _serve(self, from_client, to_client):
+        self.connections += 1
         from_node, to_node = await asyncio.open_connection(*self._node)
         self._writers += to_node, to_client
         await asyncio.gather(self._pump(from_client, to_node, False), self._pump(from_node, to_client, True))

@@ -22,25 +22,25 @@ class GeneratedId:
         self.encoded = encoded
         #: The client will never again ask for the result of a lower number.
         self.floor = 1
-        self._next = 1
+        self.next = 1
         self._unanswered: set[int] = set()
 
     def take(self) -> int:
-        sequence = self._next
-        self._next += 1
+        sequence = self.next
+        self.next += 1
         self._unanswered.add(sequence)
         return sequence
 
     def release(self, sequence: int) -> None:
         self._unanswered.discard(sequence)
         if not self._unanswered:
-            self.floor = self._next
-        while self.floor < self._next and self.floor not in self._unanswered:
+            self.floor = self.next
+        while self.floor < self.next and self.floor not in self._unanswered:
             self.floor += 1
 
     def results_held_up(self) -> int:
         """How many results the cluster keeps only because an older call is unanswered."""
-        return self._next - self.floor - len(self._unanswered)
+        return self.next - self.floor - len(self._unanswered)
 
 
 class Call:

@@ -10,6 +10,7 @@ from .calls import Call, Calls, GeneratedId
 from .channel import Channel
 from .home import Home
 from .ledger import Ledger
+from .renewal import Renewal
 from .request import Options, Request
 from .settings import Settings
 from .timing import NEVER, backoff
@@ -18,7 +19,6 @@ from .timing import NEVER, backoff
 STAMP_LIFE = 5.0
 #: A turn that is later than this means that the process was paused, or busy with other things.
 _LATE = 0.05
-_MAX_RESULTS_HELD_UP = 1 << 18
 
 NAMESPACES = ("$namespaces", "all")
 
@@ -38,6 +38,7 @@ class Engine:
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
+        self._renewal = Renewal()
 
     def successor(self) -> Engine:
         """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
@@ -138,7 +139,7 @@ class Engine:
                 call.stamp = channel.cluster_time
                 if call.id is None:
                     call.id, call.sequence = current_id, current_id.take()
-                if current_id.results_held_up() > _MAX_RESULTS_HELD_UP:
+                if self._renewal.is_due(current_id, now):
                     self.home.renew(channel, now)
             self.calls.sent(call)
             channel.send(*call.frame(self._namespace or 0, program.encoded_name, program.floor, now))

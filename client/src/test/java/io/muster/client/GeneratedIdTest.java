@@ -11,6 +11,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -213,6 +214,49 @@ class GeneratedIdTest {
         assertThat(cluster.next().call().identity()).isEqualTo("id1#1");
         trees.incrementAndGetAsync();
         assertThat(cluster.next().call().identity()).isEqualTo("id2#1");
+    }
+
+    @Test
+    void e5_aLongWaitMovesASlowClientOnceAndKeepsItsOwnIdentity() {
+        var round = muster.barrier("step", 3).awaitAsync();
+        cluster.next();
+        callFor(7_000, 1, 20);
+        assertThat(cluster.connections).hasSize(1);
+        List<Received> waits = callFor(300_000, 1, 20);
+
+        assertThat(cluster.connections).hasSize(2);
+        assertThat(waits).hasSize(1);
+        assertThat(waits.get(0).call().identity()).isEqualTo("id1#1");
+        assertThat(waits.get(0).call().view().isRetry()).isTrue();
+        waits.get(0).answer(7);
+        assertThat(round).isCompletedWithValue(7L);
+    }
+
+    @Test
+    void e5_shortWaitsNeverMoveAClient() {
+        for (int i = 0; i < 20; i++) {
+            muster.barrier("step", 3).awaitAsync();
+            Received wait = cluster.next();
+            callFor(4_000, 10, 20);
+            wait.answer(i);
+        }
+        assertThat(cluster.connections).hasSize(1);
+    }
+
+    /** Answers the increments at once, and returns the other calls that came meanwhile. */
+    private List<Received> callFor(long millis, int callsPerStep, long stepMillis) {
+        List<Received> others = new ArrayList<>();
+        for (long until = cluster.millis() + millis; cluster.millis() < until; cluster.run(stepMillis)) {
+            for (int i = 0; i < callsPerStep; i++) {
+                trees.incrementAndGetAsync();
+                Received next = cluster.next();
+                for (; next.call().view().isRetry(); next = cluster.next()) {
+                    others.add(next);
+                }
+                next.answer(i);
+            }
+        }
+        return others;
     }
 
     @Test

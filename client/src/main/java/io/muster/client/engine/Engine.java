@@ -25,7 +25,6 @@ public final class Engine {
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
 
-    private static final long MAX_RESULTS_HELD_UP = 1 << 18;
     private static final long UNKNOWN_NAMESPACE = -1;
 
     private final Settings settings;
@@ -33,6 +32,7 @@ public final class Engine {
     private final Calls calls = new Calls();
     private final Ledger ledger;
     private final Home home;
+    private final Renewal renewal;
 
     private long namespace;
     private @Nullable Call namespaceLookup;
@@ -51,6 +51,7 @@ public final class Engine {
         this.environment = environment;
         ledger = new Ledger(settings, calls);
         home = new Home(this, settings, environment);
+        renewal = new Renewal(environment.random());
         Namespace given = settings.namespace();
         if (given != null) {
             namespace = given.generation();
@@ -252,7 +253,7 @@ public final class Engine {
     private void send(Call call, Channel channel, GeneratedId id, long now) {
         if (call.needsStamp()) {
             call.stamp(id, channel.clusterTime);
-            if (id.resultsHeldUp() > MAX_RESULTS_HELD_UP) {
+            if (renewal.isDue(id, now)) {
                 home.renew(channel, now);
             }
         }

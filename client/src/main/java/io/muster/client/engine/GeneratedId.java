@@ -25,6 +25,10 @@ final class GeneratedId {
         unanswered.remove(sequence);
     }
 
+    long next() {
+        return next;
+    }
+
     long floor() {
         return unanswered.isEmpty() ? next : unanswered.iterator().next();
     }
