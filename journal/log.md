@@ -53,6 +53,28 @@ The cause is not known. The slowest run still took 650,000 entries a second, and
   write.
 - **No `FileChannel`.** An interrupt would close it for every group.
 
+## A seal that mended a torn frame
+
+Simulator seed 6314537 (at 177f4c8) made a healthy log look damaged with two power losses. The first tore a frame's header.
+The next start dropped the frame, began a segment that named the end before it, and wrote an unsynced seal over it. A seal
+starts with the same salt as any frame, so the part that survived the second power loss can make the frame whole. The old
+segment then ended at byte 695 while the new one said 652, and the new one was set aside with all that it held.
+
+The wrong guess was that a broken frame stays broken. The options:
+
+- **Sync the seal.** The power can still fail between its write and its sync.
+- **Erase the torn header and sync, before the next segment.** Sound, but it is one more write at a start, and does nothing
+  for a damaged frame that later reads well again.
+- **Read a segment only as far as the next head says** (chosen). That head is durable before the seal is written, so no
+  bytes beyond the end matter, however they got there. It costs a second read of each head, and no change of format.
+
+A segment that ends too early is damage, as before. One that runs on too far no longer is: the state is that of the newer
+segment, and the mark still denies it the lineage if synced frames are left out.
+
+Three of the four tests in `DroppedFrameTest` failed before the fix; the fourth guards the mark. One of them only cuts the
+power twice, and first failed at its seed 7,669, which is why 400 random histories in `CrashTest` had missed it. With the
+fix, seed 6314537 has the same trace up to the start that had found damage, and passes.
+
 ## Do the tests bite?
 
 Eight faults were put in, one at a time, and each failed between one and nine tests: no log sync; no directory sync for a

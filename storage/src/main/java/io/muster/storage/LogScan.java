@@ -3,7 +3,9 @@ package io.muster.storage;
 import io.muster.protocol.ByteReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,11 @@ final class LogScan {
     private final @Nullable Mark mark;
     /** Ordered by their last segments. There is more than one after damage, or if a crash undid some deletions. */
     private final List<Replay> chains = new ArrayList<>();
+    /**
+     * By salt, where a later segment says that each one ends. What lies beyond was dropped for good, though it may read as
+     * whole again: part of a seal can supply just the bytes that a torn frame lacked.
+     */
+    private final Map<Long, Position> settledEnds = new HashMap<>();
 
     private long newestSegment;
     private long lastFrameOffset;
@@ -35,6 +42,9 @@ final class LogScan {
         }
         newestSegment = FileNames.segmentNumber(segments.getLast());
         for (String name : segments) {
+            noteSettledEnd(name);
+        }
+        for (String name : segments) {
             read(name);
         }
         if (damage == null && !chains.getLast().isWhole()) {
@@ -43,13 +53,29 @@ final class LogScan {
         }
     }
 
+    /** If two heads name one segment, the later wins: the earlier is left over from before some damage. */
+    private void noteSettledEnd(String name) throws IOException {
+        try (var file = disk.open(name)) {
+            SegmentHead head = readHead(FrameReader.open(file, name), FileNames.segmentNumber(name));
+            if (head != null) {
+                settledEnds.put(head.previousEnd().salt(), head.previousEnd());
+            }
+        }
+    }
+
+    /** Null if the head is unreadable, or belongs to a segment that was being written over this one. */
+    private static @Nullable SegmentHead readHead(@Nullable FrameReader frames, long number) throws IOException {
+        ByteReader first = frames == null ? null : frames.next();
+        SegmentHead head = first == null ? null : SegmentHead.decode(first);
+        return head != null && head.checkpoint().segment() == number ? head : null;
+    }
+
     private void read(String name) throws IOException {
         long number = FileNames.segmentNumber(name);
         try (var file = disk.open(name)) {
             FrameReader frames = FrameReader.open(file, name);
-            ByteReader first = frames == null ? null : frames.next();
-            SegmentHead head = first == null ? null : SegmentHead.decode(first);
-            if (frames == null || head == null || head.checkpoint().segment() != number) {
+            SegmentHead head = readHead(frames, number);
+            if (frames == null || head == null) {
                 damage = number == newestSegment ? "the start of " + name + " is damaged" : null;
                 return;
             }
@@ -77,7 +103,12 @@ final class LogScan {
     private boolean replay(FrameReader frames, Replay chain) throws IOException {
         lastFrameOffset = frames.end().offset();
         chain.endAt(frames.end());
-        for (ByteReader frame = frames.next(); frame != null; frame = frames.next()) {
+        Position settledEnd = settledEnds.get(frames.end().salt());
+        while (!frames.end().equals(settledEnd)) {
+            ByteReader frame = frames.next();
+            if (frame == null) {
+                return false;
+            }
             if (!frame.hasMore()) {
                 return true;
             }
