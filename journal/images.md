@@ -81,6 +81,28 @@ We had suspected the catch-up throttle, the upload's window and `keepsUp`. None 
 Hurrying the save without cancelling it was not built: the wait would be two images long. The simulator had hidden all
 this, because work takes no time there and so earns no rest. That story charges 2 ms for a chunk.
 
+## A slow receiver kept the log from being freed
+
+An upload counted as its group's one job until the receiver had installed it. A receiver whose disk hung went on
+acknowledging, so the group was never saved. With a limit of 1 MiB, the primary's log reached 99.6 MB in 143 simulated
+seconds.
+
+Now an upload blocks saves only while its image is open. If the log is at its limit and waits for that group, the upload
+reads the rest of the image into memory, and sends it from there at the receiver's pace. It may hold half of the node's
+unused budget for state, plus half as much as the log kept in memory. If the rest does not fit and the log reaches twice
+its limit, the upload is cancelled, and begins again after the save.
+
+| Receiver, with the primary taking 16 KiB every 20 ms | The log's limit | Longest log | Restarts |
+|---|---|---|---|
+| Hung; a small image (`StalledRefillTest`) | 1 MiB | 1.07 MB | |
+| 200 ms a write; an image of 10 MiB, refilled in 130 s (`SlowRefillTest`) | Twice the snapshot | 18.3 MB of 87 written | 0 |
+| Hung; that image, and a primary short of memory | Twice the snapshot | 42.6 MB of 84 written | 2 |
+
+Two choices were rejected by argument. Ending an upload that makes no progress leaves a slow receiver free to hold the log.
+Always cancelling at the limit never refills a receiver that needs longer than the log takes to fill. That can still
+happen to a primary short of memory. Sending the snapshot's file would mend it, but the store reads snapshots only at
+the start. And a hung receiver still holds one of the sender's two places for uploads.
+
 ## What still pauses
 
 - A split visits every client and record, because floors are copied and records go by slot: 7-12 ms for 6,000 named

@@ -1,6 +1,7 @@
 package io.muster.node.group;
 
 import io.muster.storage.Store;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class SavePolicy {
     private boolean tidy;
     private long startAtBytes;
     private double leisure;
+    private double fullness;
 
     SavePolicy(Services services, Groups groups) {
         this.services = services;
@@ -52,12 +54,19 @@ final class SavePolicy {
         }
         startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
         boolean lull = now - changedAt >= LULL_MILLIS;
-        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2.0 * services.store().logBytes() / Math.max(1, limit), 0, 1);
+        fullness = lull ? 0 : (double) services.store().logBytes() / Math.max(1, limit);
+        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness, 0, 1);
     }
 
     /** How little hurry there is: 1 while the log is under half its limit, and 0 at the limit or if nobody is writing. */
     double leisure() {
         return leisure;
+    }
+
+    /** Whether the log is growing past so many times its limit, and cannot be freed until this group is saved. */
+    boolean isOverdue(Group group, int limits) {
+        return fullness >= limits
+                && (isDue(group) || Arrays.binarySearch(services.store().groupsPinningLog(), group.id) >= 0);
     }
 
     @Nullable

@@ -1,5 +1,6 @@
 package io.muster.node.group;
 
+import io.muster.node.NodeSettings;
 import io.muster.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +30,7 @@ final class Snapshots {
     private final Services services;
     private final Groups groups;
     private final SavePolicy policy;
-    /** A group has one image open at most. */
+    /** A group has one job at most, besides an upload that has closed its image. */
     private final List<ImageJob> jobs = new ArrayList<>();
 
     private final List<Download> downloads = new ArrayList<>();
@@ -54,13 +55,12 @@ final class Snapshots {
     void requestTransfer(int id, int node) {
         Group group = Objects.requireNonNull(groups.find(id));
         Request request = new Request(id, node);
-        if (!group.hasState() || requestedAt.put(request, services.clock().now()) == null) {
+        if (!group.hasState() || requestedAt.put(request, services.clock().now()) == null || uploadOf(group) != null) {
             return;
         }
         if (jobOf(group) instanceof ImageJob.Save && policy.leisure() == 0) {
             wantedAt.put(id, services.clock().now()); // The log must be freed, and the save is at full speed.
-        } else if (givesWayToUpload(group)
-                && jobs.stream().filter(Upload.class::isInstance).count() < MAX_UPLOADS) {
+        } else if (givesWayToUpload(group) && uploads().size() < MAX_UPLOADS) {
             wantedAt.remove(id);
             start(group, () -> new Upload(group, node, services));
         }
@@ -79,11 +79,8 @@ final class Snapshots {
     }
 
     void cancel(Group group) {
-        ImageJob job = jobOf(group);
-        if (job != null) {
-            job.cancel();
-            jobs.remove(job);
-        }
+        cancel(jobOf(group));
+        cancel(uploadOf(group));
     }
 
     void cancelDownload(Group group) {
@@ -125,12 +122,10 @@ final class Snapshots {
         Group group = groups.find(in.natural());
         long transfer = in.i64();
         long chunks = in.varint();
-        if (group != null
-                && jobOf(group) instanceof Upload upload
-                && upload.node == from
-                && upload.transfer == transfer) {
+        Upload upload = group == null ? null : uploadOf(group);
+        if (upload != null && upload.node == from && upload.transfer == transfer) {
             upload.onAck(chunks);
-            requestedAt.remove(new Request(group.id, from));
+            requestedAt.remove(new Request(upload.group.id, from));
         }
     }
 
@@ -174,7 +169,7 @@ final class Snapshots {
 
     private boolean isAnyJobAwaited() {
         for (ImageJob job : jobs) {
-            if (job instanceof Upload || job instanceof Export) {
+            if ((job instanceof Upload && !job.isDrained()) || job instanceof Export) {
                 return true;
             }
         }
@@ -193,15 +188,34 @@ final class Snapshots {
 
     private void planSave() {
         policy.review();
+        uploads().forEach(this::makeWayForSave);
         Group group = jobs.stream().anyMatch(ImageJob.Save.class::isInstance) ? null : policy.next(this::maySave);
         if (group != null) {
             start(group, () -> new ImageJob.Save(group, services.store()));
         }
     }
 
+    /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
+    private void makeWayForSave(Upload upload) {
+        NodeSettings settings = services.settings();
+        long spareBytes =
+                Math.max(0, settings.stateBytes() - services.condition().stateBytes());
+        upload.readAhead(policy.isOverdue(upload.group, 1) ? (spareBytes + settings.keptLogBytes()) / MAX_UPLOADS : 0);
+        if (upload.waitsForPeer() && policy.isOverdue(upload.group, 2)) {
+            cancel(upload);
+        }
+    }
+
     private void start(Group group, Supplier<ImageJob> job) {
-        cancel(group);
+        cancel(jobOf(group));
         jobs.add(job.get());
+    }
+
+    private void cancel(@Nullable ImageJob job) {
+        if (job != null) {
+            job.cancel();
+            jobs.remove(job);
+        }
     }
 
     /** A busy group's save at leisure can take half a minute, which a group that lacks a replica cannot spare. */
@@ -219,9 +233,27 @@ final class Snapshots {
         return job == null || job instanceof ImageJob.Digest;
     }
 
+    /** The job that keeps others from taking an image of the group. */
     @Nullable
     ImageJob jobOf(Group group) {
-        return jobs.stream().filter(job -> job.group == group).findFirst().orElse(null);
+        return jobs.stream()
+                .filter(job -> job.group == group && !(job instanceof Upload && job.isDrained()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Upload> uploads() {
+        return jobs.stream()
+                .filter(Upload.class::isInstance)
+                .map(Upload.class::cast)
+                .toList();
+    }
+
+    private @Nullable Upload uploadOf(Group group) {
+        return uploads().stream()
+                .filter(upload -> upload.group == group)
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable Download downloadOf(Group group) {

@@ -3,6 +3,8 @@ package io.muster.node.group;
 import io.muster.node.Lane;
 import io.muster.node.link.Topic;
 import io.muster.protocol.ByteWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +24,10 @@ final class Upload extends ImageJob {
 
     private final Services services;
     private final long startedAt;
-    private long progressAt;
+    private final Queue<byte[]> unsent = new ArrayDeque<>();
+    private long unsentBytes;
+    private long readAheadBytes;
+    private long heardAt;
     private long sentBytes;
     private long sent;
     private long taken;
@@ -32,44 +37,75 @@ final class Upload extends ImageJob {
         this.node = node;
         this.services = services;
         transfer = services.random().nextLong();
-        startedAt = progressAt = services.clock().now();
+        startedAt = heardAt = services.clock().now();
     }
 
     /** A peer that wants no more says that it has taken everything. */
     void onAck(long chunks) {
         taken = Math.max(taken, chunks);
-        progressAt = services.clock().now();
+        heardAt = services.clock().now();
+    }
+
+    /** Lets up to this much of the image wait in memory for the peer, so that the image is closed sooner. */
+    void readAhead(long bytes) {
+        readAheadBytes = bytes;
+    }
+
+    /** Whether the image stays open until the peer takes more. */
+    boolean waitsForPeer() {
+        return !isDrained() && !hasRoom();
     }
 
     @Override
     boolean hasRoom() {
-        return sent - taken < WINDOW_CHUNKS && sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI;
+        return unsentBytes < readAheadBytes || (unsent.isEmpty() && maySend());
     }
 
     @Override
     void write(byte[] chunk) {
+        unsent.add(chunk);
+        unsentBytes += chunk.length;
+        sendWhatFits();
+    }
+
+    @Override
+    void end(long digest) {
+        write(new byte[0]);
+    }
+
+    @Override
+    boolean isOver() {
+        boolean over = taken == Download.ALL_TAKEN || services.clock().now() - heardAt > STALL_MILLIS;
+        if (over) {
+            cancel();
+        } else {
+            sendWhatFits();
+        }
+        return over;
+    }
+
+    private boolean maySend() {
+        return sent - taken < WINDOW_CHUNKS && sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI;
+    }
+
+    private void sendWhatFits() {
+        while (!unsent.isEmpty() && maySend()) {
+            send(unsent.remove());
+        }
+    }
+
+    private void send(byte[] chunk) {
         ByteWriter out = services.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
         out.varint(group.id)
                 .varint(group.replica.term())
                 .i64(transfer)
                 .varint(sent++)
                 .blob(chunk);
+        unsentBytes -= chunk.length;
         sentBytes += chunk.length;
-    }
-
-    @Override
-    void end(long digest) {
-        write(new byte[0]);
-        long millis = services.clock().now() - startedAt;
-        LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
-    }
-
-    @Override
-    boolean isOver() {
-        boolean over = taken == Download.ALL_TAKEN || services.clock().now() - progressAt > STALL_MILLIS;
-        if (over) {
-            cancel();
+        if (chunk.length == 0) {
+            long millis = services.clock().now() - startedAt;
+            LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
         }
-        return over;
     }
 }
