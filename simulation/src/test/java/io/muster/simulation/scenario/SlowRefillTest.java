@@ -65,7 +65,6 @@ class SlowRefillTest {
                 write();
             }
             assertThat(replicaOn(c).objects()).isEqualTo(VALUES);
-            System.out.println(
             assertThat(restarts).isZero();
             assertThat(written).isGreaterThan(3 * LOG_LIMIT_BYTES);
             assertThat(longestLog).isLessThan(3 * LOG_LIMIT_BYTES / 2);
@@ -101,7 +100,6 @@ class SlowRefillTest {
             while (written < 4 * LOG_LIMIT_BYTES) {
                 write();
             }
-            System.out.println(
             assertThat(restarts).isPositive();
             assertThat(longestLog).isLessThan(5 * LOG_LIMIT_BYTES / 2);
 
