@@ -14,7 +14,9 @@ import io.muster.simulation.model.Result;
 import io.muster.simulation.model.Vector;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -53,6 +55,12 @@ final class FastPaths {
             script.pause();
             script.isolate();
         }
+        // Read while the loads still run, since a group that does not change is not compared again.
+        Map<Integer, NodeStatus> afterFaults = new HashMap<>();
+        trial.awaitView(PROGRESS, "every node answers after the faults", view -> {
+            afterFaults.putAll(view.statuses());
+            return afterFaults.size() == trial.rig.machines().size();
+        });
         script.finish();
         trial.awaitHealthy();
         Thread.sleep(UNTIL_ALL_ARE_COMPARED);
@@ -62,6 +70,13 @@ final class FastPaths {
                 .orElse(0);
         trial.figure("digests that each node compared, at least", fewest);
         trial.expect(PROGRESS, "every node has compared digests", fewest > 0);
+        trial.awaitView(
+                PROGRESS,
+                "every node compares digests after the faults",
+                view -> afterFaults.values().stream()
+                        .allMatch(then ->
+                                view.statuses().getOrDefault(then.node(), then).digestsCompared()
+                                        > then.digestsCompared()));
     }
 
     private void kill() throws IOException, InterruptedException {

@@ -68,17 +68,15 @@ final class Trial {
             finishLoads();
             awaitHealthy();
             Loads.sweep(recorder);
-            expect(
-                    "P1 P2",
-                    "replicas' digests never differ",
-                    rig.view().orElseThrow().statuses().values().stream()
-                            .allMatch(status -> status.digestMismatches() == 0));
+            expectEqualDigests(rig.view().orElseThrow());
         } catch (Stuck _) {
             // What was recorded until now is still worth checking.
+            rig.view().ifPresent(this::expectEqualDigests);
         } catch (InterruptedException e) {
             throw e;
         } catch (Exception e) {
             note(PROGRESS, "the scenario runs to its end", List.of(e.toString()));
+            rig.view().ifPresent(this::expectEqualDigests);
         }
         long seconds = Duration.ofNanos(recorder.now()).toSeconds();
         note(PROGRESS, "no node exits by itself", rig.deaths());
@@ -93,6 +91,13 @@ final class Trial {
         List<Finding> checks = new ArrayList<>(Rule.judgeAll(record));
         checks.addAll(findings.values());
         return Report.of(scenario.label(), seconds, record, figures, checks);
+    }
+
+    private void expectEqualDigests(ClusterView view) {
+        expect(
+                "P1 P2",
+                "replicas' digests never differ",
+                view.statuses().values().stream().allMatch(status -> status.digestMismatches() == 0));
     }
 
     /** Only where a disk is made small can a call that adds data be turned away. */

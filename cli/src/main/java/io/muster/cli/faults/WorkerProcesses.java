@@ -18,11 +18,15 @@ import org.apache.commons.io.function.Uncheck;
 
 /** A platform for {@link WorkerProgram}s that kills them, freezes them and runs them twice, while nodes die. */
 final class WorkerProcesses {
+    private static final int FAULTS_IN_A_ROW = 5;
+    private static final int EXIT_BY_SIGKILL = 128 + 9;
+
     private final Trial trial;
     private final boolean chained;
     private final List<Run> runs = new ArrayList<>();
     private final Set<Run> killed = new HashSet<>();
     private final Set<Run> frozen = new HashSet<>();
+    private int faultsBeforeAKill;
 
     private record Run(int worker, Process process) {
         boolean hasCompleted() {
@@ -60,6 +64,11 @@ final class WorkerProcesses {
         trial.await(PROGRESS, "thawed runs end", () -> runs.stream().noneMatch(run -> run.process.isAlive()));
         trial.figure("runs", runs.size());
         trial.figure("runs killed", killed.size());
+        trial.expect(
+                PROGRESS,
+                "a run dies by SIGKILL, unless the dice begin with " + FAULTS_IN_A_ROW + " other faults",
+                killed.stream().anyMatch(run -> run.process.exitValue() == EXIT_BY_SIGKILL)
+                        || faultsBeforeAKill >= FAULTS_IN_A_ROW);
         trial.note(
                 "P3",
                 "no run is refused",
@@ -72,7 +81,7 @@ final class WorkerProcesses {
     }
 
     private void mistreat() throws IOException, InterruptedException {
-        for (int i = 0; i < 5; i++) {
+        for (int i = 0; i < FAULTS_IN_A_ROW; i++) {
             relaunch();
             trial.linger(600);
             List<Run> active = runs.stream().filter(this::isActive).toList();
@@ -87,6 +96,9 @@ final class WorkerProcesses {
                     killed.add(run);
                     run.process.destroyForcibly().waitFor();
                 }
+            }
+            if (killed.isEmpty()) {
+                faultsBeforeAKill++;
             }
             if (frozen.size() > 2) {
                 thaw(trial.dice.pick(runs.stream().filter(frozen::contains).toList()));
