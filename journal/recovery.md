@@ -96,8 +96,35 @@ A force is not on disk, and a child may appear only once its parent serves, so t
 `LocalClusterIT`'s two wiped nodes, which had failed once on starved cores, then passed ten runs of ten on two cores shared with two
 busy loops. The cause of that failure is still unproven.
 
-Still open, from reading only:
+## Two forces with no disk in common
 
-- Eras are counted, so two forces with no replica in common can open the same one. If a replica from the first then returns,
-  nothing tells it that it was left out.
-- A force can undo a split. The child's replica on an absent node is not told so when it returns.
+Eras were counted. A review forced a group without A, wiped B, and forced it again without C. Both forces used term
+`0x10000000001`, so C's `[1,2,3]` passed for the others' `[1,8,9]`, and C could be handed the lead. No disk knows of both forces,
+so their order has to come from outside: the command now sends its wall clock.
+
+- **Room.** The era had 23 bits, which is 16 years in minutes, and each forced replica adds one, so a command could run minutes ahead
+  of the clock. The count of elections had 40 bits and needs few. The era now takes 20 of those: 31 bits of seconds and 12 of chance.
+  A term is stored as before, and old terms keep their order and their distinct eras. A count that overflows only opens an era.
+- **A clock that is wrong or equal.** A replica takes the greater of the clock's era and its own plus one, adds up to a second's
+  worth by chance, and starts the count at random. If two still draw one era, their terms differ, and a backup whose committed
+  entry the leader contradicts stops. It used to reject such a leader for ever.
+- **A term can carry an era to the other history.** Its leader would then write in that era. So a candidate whose log is from before
+  its term's era opens an era of its own.
+
+`RepeatedForceTest` scripts these, and `RandomForcedRecoveryTest` forces twice.
+
+## A snapshot refused for ever
+
+A replica refused a snapshot from an earlier era than its last entry, lest a late one undo what came after a force. But that entry may be
+the first of a leader that reached nobody. The next leader's snapshot is then of the old era too, and stays so until this replica helps it
+to commit. A script reproduced the stall, with a leader and with a recovery's donor.
+
+Going by the era of the committed entry would be unsafe: the group may have committed an entry on this replica's acknowledgement
+without its knowing yet. So the sender shows the base of its log. If the receiver lacks that position, none of its entries of later eras
+is in the sender's log, and it takes the snapshot.
+
+## Still open
+
+- If the second of two such forces has the earlier clock, the first history may win. The calls since the second force are then gone. In the
+  scripts the group also stops until it is forced again.
+- From reading only: a force can undo a split. The child's replica on an absent node is not told so when it returns.

@@ -4,6 +4,7 @@ import io.muster.client.Muster;
 import io.muster.placement.ClusterHealth;
 import io.muster.protocol.Operation;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -92,7 +93,8 @@ final class ForceRecoveryCommand implements Runnable {
 
     private void force(int group, List<Integer> holders, String address, Survey survey) {
         try (Muster node = survey.clientOf(address)) {
-            Object done = node.call(Operation.NODE_TYPE, "self", "force-recovery", group, holders);
+            long now = Instant.now().getEpochSecond();
+            Object done = node.call(Operation.NODE_TYPE, "self", "force-recovery", group, holders, now);
             String line = "Forced the recovery of group " + group + " on " + address + ".";
             if (Boolean.TRUE.equals(done) && printed.add(line)) {
                 forced.add(group);

@@ -9,6 +9,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.replication.Force;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 final class NodeMethods {
     private static final String FORCE_USAGE =
-            "force-recovery takes a group's number, and a list of the running nodes that hold it";
+            "force-recovery takes a group's number, a list of the running nodes that hold it, and the Unix time in seconds";
 
     private final Node node;
     private final Groups groups;
@@ -58,12 +59,15 @@ final class NodeMethods {
 
     private byte[] forceRecovery(ByteReader arguments) {
         int id = numberIn(Values.read(arguments));
-        if (!arguments.hasMore() || !(Values.read(arguments) instanceof List<?> nodes)) {
+        if (!arguments.hasMore()
+                || !(Values.read(arguments) instanceof List<?> nodes)
+                || !arguments.hasMore()
+                || !(Values.read(arguments) instanceof Long epochSecond)) {
             throw new MalformedException(FORCE_USAGE);
         }
         Set<Integer> running = nodes.stream().map(NodeMethods::numberIn).collect(Collectors.toSet());
         Group group = groups.find(id);
-        return Values.result(group != null && group.forceRecovery(running));
+        return Values.result(group != null && group.forceRecovery(new Force(running, epochSecond)));
     }
 
     private static int numberIn(@Nullable Object value) {

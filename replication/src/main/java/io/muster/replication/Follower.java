@@ -1,5 +1,7 @@
 package io.muster.replication;
 
+import static io.muster.protocol.Invariants.invariant;
+
 import io.muster.replication.Message.Ack;
 import io.muster.replication.Message.Append;
 
@@ -56,6 +58,12 @@ final class Follower {
         epoch = append.epoch();
         Log log = state.log;
         if (!log.holds(append.previous())) {
+            invariant(
+                    append.previous().index() > state.commit(),
+                    "the leader has every committed entry",
+                    append.previous().index(),
+                    state.commit());
+            state.noteMismatch(append.previous());
             long resumeAt = append.previous().index() > log.lastIndex() ? log.lastIndex() : state.commit();
             send(false, resumeAt, append.isUrgent());
             return;
@@ -102,9 +110,9 @@ final class Follower {
      */
     private long durableMatch() {
         long commit = state.commit();
-        boolean sameEra = Eras.of(state.log.termAt(commit)) == Eras.of(state.term());
+        boolean neverForced = Eras.of(state.term()) == 0;
         return Math.min(
-                state.durableIndex(), Math.max(matchedIndex, sameEra ? commit : Math.min(commit, leaderCommit)));
+                state.durableIndex(), Math.max(matchedIndex, neverForced ? commit : Math.min(commit, leaderCommit)));
     }
 
     private static Fitness fitness(ReplicaHost host) {

@@ -303,6 +303,9 @@ public final class Leader {
         if (feed.needsSnapshot(log)) {
             if (isAlive(feed)) {
                 state.host.sendSnapshot(feed.node);
+                if (state.hasBaseOfEarlierEra()) {
+                    sendEmpty(feed, log.base().index(), false);
+                }
             }
         } else if (feed.matchIndex < feed.sentIndex) {
             sendEmpty(feed, feed.sentIndex, false); // It follows the entries, and so is rejected if they were lost.

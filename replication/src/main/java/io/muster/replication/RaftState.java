@@ -29,6 +29,9 @@ final class RaftState {
     private long trustedAfter;
     private boolean lost;
     private long durableIndex;
+    private Mismatch mismatch = new Mismatch(Position.NOTHING, Position.NOTHING);
+
+    private record Mismatch(Position ownEnd, Position theirs) {}
 
     private record Write(long ticket, long index) {}
 
@@ -166,16 +169,34 @@ final class RaftState {
         }
         int overlap = (int) Math.min(entries.size(), commit - previous.index());
         long theirs = overlap == 0 ? previous.term() : entries.get(overlap - 1).term();
-        boolean contradicts = previous.index() + overlap == commit ? theirs != committedTerm : theirs > committedTerm;
+        boolean contradicts = theirs > committedTerm || !log.holds(new Position(theirs, previous.index() + overlap));
         if (contradicts) {
             host.superseded(term);
         }
         return contradicts;
     }
 
+    /** The leader's log, or a more advanced one, has this position, and this log does not. */
+    void noteMismatch(Position theirs) {
+        mismatch = new Mismatch(log.last(), theirs);
+    }
+
+    /**
+     * The latest era of which this log may hold entries that the group counts on. After a mismatch, those of later eras
+     * than the other log's position cannot be in that log.
+     */
+    long eraToKeep() {
+        long own = Eras.of(log.last());
+        return mismatch.ownEnd().equals(log.last()) ? Math.min(own, Eras.of(mismatch.theirs())) : own;
+    }
+
+    /** If so, a snapshot from here looks like one that a force undid, until its receiver has been shown the base. */
+    boolean hasBaseOfEarlierEra() {
+        return Eras.of(log.base()) < Eras.of(log.last());
+    }
+
     /** Moves to a snapshot whose adoption has just been written. */
     void install(Position position, Membership membership) {
-
         if (log.holds(position)) {
             log.trimThrough(position.index());
         } else {

@@ -31,7 +31,7 @@ final class Recovery {
     private Membership committed = Membership.UNKNOWN;
     private long membershipEra;
     private long nextAskAt;
-    private @Nullable Set<Integer> forcedWith;
+    private @Nullable Force force;
     private int donor = Replica.NOBODY;
     private long copiedIndex;
     private long nextFetchAt;
@@ -59,16 +59,16 @@ final class Recovery {
         }
     }
 
-    void force(Set<Integer> running) {
-        forcedWith = new TreeSet<>(running);
-        forcedWith.remove(state.self);
+    void onForce(Force order) {
+        Set<Integer> others = new TreeSet<>(order.running());
+        others.remove(state.self);
+        force = new Force(others, order.epochSecond());
         nextAskAt = 0;
     }
 
-    /** The replicas whose word is enough, or null unless forced. */
     @Nullable
-    Set<Integer> forcedWith() {
-        return forcedWith;
+    Force force() {
+        return force;
     }
 
     void onTestimony(int from, Testimony testimony) {
@@ -78,7 +78,7 @@ final class Recovery {
             return;
         }
         Set<Integer> asked = witnesses();
-        if (forcedWith != null && testimony.lost()) {
+        if (force != null && testimony.lost()) {
             testimonies.remove(from); // What it once had can no longer be copied from it, and the loss is accepted.
         }
         testimonies.merge(from, testimony, Recovery::moreUseful);
@@ -117,7 +117,7 @@ final class Recovery {
 
     /** The voters whose word is still needed, or who must be refilled first. */
     List<Integer> waitingFor() {
-        List<Integer> silent = (forcedWith == null ? witnesses() : forcedWith)
+        List<Integer> silent = (force == null ? witnesses() : force.running())
                 .stream().filter(node -> !testimonies.containsKey(node)).toList();
         return !silent.isEmpty() || hasEnoughWitnesses()
                 ? silent
@@ -133,6 +133,7 @@ final class Recovery {
             return;
         }
         if (!state.log.holds(copy.previous())) {
+            state.noteMismatch(copy.previous());
             copiedIndex = 0;
             return;
         }
@@ -147,6 +148,10 @@ final class Recovery {
         Log log = state.log;
         if (fetch.afterIndex() < log.base().index()) {
             state.host.sendSnapshot(from);
+            if (state.hasBaseOfEarlierEra()) {
+                state.host.send(
+                        from, new Copy(state.term(), fetch.life(), log.base(), List.of(), state.commit(), log.last()));
+            }
         } else if (fetch.afterIndex() <= log.lastIndex()) {
             List<Entry> entries = log.entriesAfter(fetch.afterIndex(), RaftState.MESSAGE_BYTES);
             state.host.send(
@@ -189,8 +194,8 @@ final class Recovery {
         nextAskAt = state.host.now() + ASK_EVERY_MILLIS;
         boolean knowsVoters = committed.version() > 0;
         Set<Integer> nodes = new TreeSet<>(knowsVoters ? witnesses() : acquaintances);
-        if (forcedWith != null) {
-            nodes.addAll(forcedWith);
+        if (force != null) {
+            nodes.addAll(force.running());
         }
         for (int node : nodes) {
             state.host.send(node, new Inquiry(state.term(), state.life, committed.version(), knowsVoters));
@@ -198,8 +203,8 @@ final class Recovery {
     }
 
     private void forgetAbsentWitnesses() {
-        Set<Integer> running = forcedWith;
-        if (running != null) {
+        if (force != null) {
+            Set<Integer> running = force.running();
             heardAt.forEach((node, at) -> {
                 if (!running.contains(node) && state.host.now() - at > UNNAMED_SILENCE_MILLIS) {
                     testimonies.remove(node);
@@ -209,8 +214,8 @@ final class Recovery {
     }
 
     private boolean hasEnoughWitnesses() {
-        if (forcedWith != null) {
-            return testimonies.keySet().containsAll(forcedWith);
+        if (force != null) {
+            return testimonies.keySet().containsAll(force.running());
         }
         return committed.version() > 0
                 && testimonies.keySet().containsAll(witnesses())

@@ -13,7 +13,6 @@ import io.muster.replication.Message.Testimony;
 import io.muster.replication.Message.Vote;
 import io.muster.replication.Message.VoteRequest;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,8 +171,9 @@ public final class Replica {
     public void advance() {
         state.noticeSync();
         if (recovery != null && recovery.step(follower != null)) {
-            if (recovery.forcedWith() != null) {
-                observeTerm(Eras.firstTermAfter(term())); // Only now is every running replica's era known.
+            Force force = recovery.force();
+            if (force != null) { // Only now is every running replica's era known.
+                observeTerm(Eras.open(term(), force.epochSecond(), host.random()));
             }
             recovery = null;
             state.trust();
@@ -224,7 +224,7 @@ public final class Replica {
     public boolean wantsSnapshot(Position position) {
         return leader == null
                 && position.index() > commit()
-                && (Eras.of(position) >= Eras.of(state.log.last()) || holds(position));
+                && (Eras.of(position) >= state.eraToKeep() || holds(position));
     }
 
     /** Whether the entries after a snapshot's position are still good. */
@@ -246,18 +246,18 @@ public final class Replica {
      * Recovers with the word of the running replicas alone, at the risk of losing what only others hold. It waits for
      * each of them however long that takes, or until it is forced again. Returns false if it is not recovering.
      */
-    public boolean forceRecovery(Set<Integer> running) {
+    public boolean forceRecovery(Force force) {
         if (recovery != null) {
-            recovery.force(running);
+            recovery.onForce(force);
         }
         return recovery != null;
     }
 
     /** The operator forced the node's replica of the group, whichever object stands for it. */
     public void inheritForce(Replica replaced) {
-        Set<Integer> running = replaced.recovery == null ? null : replaced.recovery.forcedWith();
-        if (running != null) {
-            forceRecovery(running);
+        Force force = replaced.recovery == null ? null : replaced.recovery.force();
+        if (force != null) {
+            forceRecovery(force);
         }
     }
 

@@ -12,10 +12,11 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Replicas of one group on a network that delivers at once, with disks that sync when told to. */
 final class FakeGroup {
+    private static final long FIRST_EPOCH_SECOND = 1_800_000_000;
+
     private record Letter(int from, int to, byte[] bytes) {}
 
     record Disk(HardState hardState, List<Entry> entries) {}
@@ -23,11 +24,16 @@ final class FakeGroup {
     final List<Host> hosts = new ArrayList<>();
     final Set<List<Integer>> cuts = new HashSet<>();
     private final Deque<Letter> inFlight = new ArrayDeque<>();
-    private final RandomGenerator random = new SplittableRandom(1);
+    private final RandomGenerator random;
     private final Membership founders;
     private long now = 1_000_000;
 
     FakeGroup(int voters) {
+        this(voters, 1);
+    }
+
+    FakeGroup(int voters, long seed) {
+        random = new SplittableRandom(seed);
         founders = Membership.founding(IntStream.range(0, voters).boxed().toList(), 0);
         for (int id = 0; id < voters; id++) {
             add().start();
@@ -153,10 +159,15 @@ final class FakeGroup {
         }
 
         void forceRecovery() {
-            replica.forceRecovery(hosts.stream()
+            forceRecovery(0);
+        }
+
+        void forceRecovery(long clockErrorSeconds) {
+            Set<Integer> running = hosts.stream()
                     .filter(host -> host.replica != null)
                     .map(host -> host.id)
-                    .collect(Collectors.toSet()));
+                    .collect(Collectors.toSet());
+            replica.forceRecovery(new Force(running, FIRST_EPOCH_SECOND + now / 1000 + clockErrorSeconds));
         }
 
         void propose(int value) {
@@ -164,8 +175,8 @@ final class FakeGroup {
         }
 
         List<Integer> committed() {
-            return LongStream.rangeClosed(Position.BIRTH.index() + 1, replica.commit())
-                    .mapToObj(replica.log()::entryAt)
+            return entries.stream()
+                    .limit(replica.commit() - Position.BIRTH.index())
                     .filter(entry -> entry.kind() == Entry.FIRST_COMMAND)
                     .map(entry -> entry.body().u8())
                     .toList();
@@ -252,7 +263,10 @@ final class FakeGroup {
 
         @Override
         public void sendSnapshot(int node) {
-            throw new AssertionError("no log is trimmed here");
+            Replica receiver = host(node).replica;
+            if (receiver != null && receiver.wantsSnapshot(replica.log().positionAt(replica.commit()))) {
+                host(node).snapshotOf(this).run();
+            }
         }
 
         @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.replication.FakeGroup.Host;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,35 @@ class ForcedRecoveryTest {
         Position undone = a.replica.log().last();
         assertThat(undone.index()).isGreaterThan(b.replica.commit());
         assertThat(List.of(b, c)).noneMatch(host -> host.replica.wantsSnapshot(undone));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUncommittedEntryOfANewEraDoesNotBlockTheSnapshotThatIsNeeded(boolean rebooted) {
+        b.stop();
+        IntStream.of(7, 8, 9).forEach(value -> commit(a, value));
+        group.run(1100);
+        a.stop();
+        long forced = Eras.open(c.replica.term(), 0, new SplittableRandom(1));
+        logFirstEntryAlone(b, forced);
+        logFirstEntryAlone(c, forced + 1);
+        c.replica.log().trimThrough(c.replica.commit());
+        if (rebooted) {
+            b.start();
+            b.forceRecovery();
+        }
+        group.run(3000);
+        assertThat(group.leaders()).hasSize(1);
+        commit(group.leaders().getFirst(), 10);
+        assertAllHold(List.of(b, c), 7, 8, 9, 10);
+    }
+
+    /** As if it had won the term, and its first entry had reached nobody. */
+    private static void logFirstEntryAlone(Host host, long term) {
+        host.restartProcess();
+        host.replica.observeTerm(term);
+        host.append(host.replica.log().lastIndex() + 1, new Entry(term, new byte[] {Entry.NEW_TERM}));
+        host.restartProcess();
     }
 
     private void leaveSevenOnlyOnC() {

@@ -7,6 +7,7 @@ import io.muster.node.relay.CallSection;
 import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
 import io.muster.replication.Entry;
+import io.muster.replication.Force;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
@@ -20,7 +21,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,9 +107,9 @@ public final class Group {
         asPrimary(leading -> leading.split(slot));
     }
 
-    public boolean forceRecovery(Set<Integer> running) {
+    public boolean forceRecovery(Force force) {
         groups.activate(this);
-        return replica.forceRecovery(running);
+        return replica.forceRecovery(force);
     }
 
     public ReplicaReport report() {

@@ -42,6 +42,26 @@ class RandomForcedRecoveryTest {
         assertThat(disaster.call(Story.GET)).isEqualTo(kept + addedSince);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void d5_ofTwoForcesWithNoDiskInCommonTheLaterWins(long seed) {
+        Disaster disaster = new Disaster(seed);
+        disaster.letReplicasFallBehind();
+        disaster.loseOneNode();
+        disaster.forceUntilServing();
+        disaster.add();
+
+        long held = disaster.goBackToTheLostNode();
+        disaster.forceAmongFaults();
+        disaster.forceUntilServing();
+        long kept = disaster.call(Story.GET);
+        assertThat(kept).isBetween(held, disaster.added);
+
+        long addedSince = disaster.add();
+        disaster.bringEveryoneBack();
+        assertThat(disaster.call(Story.GET)).isEqualTo(kept + addedSince);
+    }
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("seeds", 100));
     }
@@ -108,6 +128,27 @@ class RandomForcedRecoveryTest {
             running.forEach(Machine::start);
             world.runFor(dice.spread(100 * MILLISECOND, 3 * SECOND));
             return running.stream().mapToLong(heldBy::get).max().orElseThrow();
+        }
+
+        void loseOneNode() {
+            running.remove(dice.pick(running));
+            running.forEach(Machine::cutPower);
+            running.forEach(Machine::start);
+            world.runFor(3 * SECOND);
+        }
+
+        /** One machine takes the first force away with it, and the rest forget it. Returns what the lost node holds. */
+        long goBackToTheLostNode() {
+            List<Machine> lost = new ArrayList<>(cluster.members());
+            lost.removeAll(running);
+            running.forEach(Machine::crash);
+            world.runFor(SECOND); // Or a packet still on its way could tell the lost node of the first force.
+            running.remove(dice.pick(running));
+            running.forEach(machine -> machine.drive().disk().wipe());
+            running.addAll(lost);
+            running.forEach(Machine::start);
+            world.runFor(10 * SECOND);
+            return heldBy.get(lost.getFirst());
         }
 
         void forceAmongFaults() {
