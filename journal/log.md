@@ -73,7 +73,8 @@ segment, and the mark still denies it the lineage if synced frames are left out.
 
 Three of the four tests in `DroppedFrameTest` failed before the fix; the fourth guards the mark. One of them only cuts the
 power twice, and first failed at its seed 7,669, which is why 400 random histories in `CrashTest` had missed it. With the
-fix, seed 6314537 has the same trace up to the start that had found damage, and passes.
+fix, seed 6314537 has the same trace up to the start that had found damage, and passes. So do the 90,000 seeds from
+6,400,000, at 175a685.
 
 ## Do the tests bite?
 
