@@ -55,5 +55,4 @@ and the round was no shorter. With 64 KiB they saved the nodes a fifth, but the 
 was again no shorter. [Folding](folding.md) saves the nodes half there, with no more connections. Direct connections also
 tripled the sockets, and every client would have to follow the map and failovers.
 
-Not measured: a blend that sends only large calls directly, more than three nodes, and a real network, where the extra hop
-costs more than on loopback.
+[On 48 machines](scale.md#relayed-against-direct) the choice was the same. Not measured: a blend that sends only some calls directly.

@@ -66,7 +66,7 @@ Three faults passed 1 s on separate machines. The first two were chains of timeo
 
 The wait of 1.2 s after a healing is put down to TCP's back-off, which the simulator lacks. Links now give up on data that
 is unacknowledged for 1.5 s, and a node gets its groups back only after 2 s.
-None of the three was run again on separate machines, so that last cure is untested.
+On 48 machines no healing of a partition has since cost more than 0.5 s. They found one more cause of long waits: see [scale](scale.md#a-herd-of-clients-fixed).
 
 ## Slow disks
 

@@ -1,7 +1,8 @@
 # Calls on many machines
 
 The machines and the figures are in `docs/scale.md`. Most comparisons here are one run of each side, not three: machines were
-scarce. Treat a difference under 10% as noise. For the work from "Questions through junctions" on, no machines could be had at all.
+scarce. Treat a difference under 10% as noise. Two sets of the same machines differed by a fifth or more: on a faster set
+than that of `docs/scale.md`, `round` took 100-115 ms and `hot` reached 289,000/s.
 
 ## The problem
 
@@ -37,12 +38,19 @@ tried only while the load machines were the limit, and changed nothing.
 
 ## Relayed against direct
 
-Direct connections were tried [on three nodes only](direct-connections.md), so this is arithmetic. Unbatched, a relayed call costs the nodes 6 packets before replication
-and a direct one 2. But 6,000 workers would each hold 48 connections, used once a second, so every reply would draw a bare
-acknowledgement. Workers' machines, which filled up first, would send more rather than less. And the hot primary would take
-60,000 single packets a second at 300,000 calls and 200,000 at a million, past the 140,000 that a machine can echo. Relayed, a
-million a second was sustained. With 600 shared connections instead of 6,000, the p50 fell from 29 to 21.5 ms: the clients' own
-packets matter as much as the relays'. So relays stay. Direct would save one round trip of three for a lightly loaded cluster.
+Commit `d09a18f` has [the earlier trial](direct-connections.md) again: each worker holds a connection to each of 48 nodes, 288,000 in all.
+One run of each, on one warm cluster.
+
+| | Relayed | Direct |
+|---|---|---|
+| `mix` at 300,000/s: p50, p99 | 22-24, 85-123 ms; 21, 50 with junctions | **7.8, 42 ms** |
+| `round --one-by-one` | **138 ms** | 534 ms |
+| `hot` | **175,000/s**; 280,000 with junctions | 74,000/s |
+
+Our arithmetic had said that direct would lose everywhere, through bare acknowledgements. It was wrong for thinly spread calls, where
+direct is three times quicker at the median. But whenever the whole fleet calls one object, that primary's machine must take 6,000
+single packets, and the main job does so three times a round. So relays stay. A blend, direct for cold objects and relayed for hot
+ones, is the best idea left for `mix`, though its p99 would still be the hot counter's.
 
 ## Junctions (kept, for more than 100 nodes)
 
@@ -56,7 +64,7 @@ Sixty simulator seeds passed with junctions forced on for three nodes and more.
 | `mix` at 300,000/s, p50 and p99 | 43, 260 ms | 43-45, 146-160 ms |
 | `spread`, closed loop | 240,000/s | 223,000/s |
 
-The tail is better and even traffic 7% worse; the size that they are meant for is untested. They did **not** cut the connections:
+The tail is better and even traffic 7% worse. They did **not** cut the connections:
 a node held about 510 either way. While the JVMs were cold, calls took over 100 ms, so routers asked primaries directly who leads,
 and that opens a link to everyone.
 
@@ -77,6 +85,63 @@ took the old one. Asking by both corners at once was rejected on paper: an answe
 The simulator has no cold JVMs, so the case that opened 510 links was not reproduced, only its mechanism. Heap was the same on
 both sides, 2.4 MB a node at 1,000 with disk and client, so it was left alone. A third of the random simulations now use junctions.
 
+## Junctions for a busy node (kept, from 25 nodes)
+
+Commit `d09a18f` changes settings on all nodes every five seconds, so that one warm run alternates them two or three times. On 48 nodes:
+
+| | Straight | Junctions |
+|---|---|---|
+| `mix` at 20,000/s: p50, p99 | **5.2, 11 ms** | 7.2, 14 ms |
+| At 100,000/s | **8.0**, 21-26 ms | 11.3, 24-26 ms |
+| At 300,000/s | 22-23, 64-107 ms | 20-23, **41-51 ms** |
+| At 1,000,000/s | 96-122, 600-1,080 ms | **59-67, 143-373 ms** |
+| `hot` | 170,000-178,000/s | **270,000-287,000/s** |
+| `round`, as calls a second | 298,000-304,000 | 291,000-303,000 |
+
+These are medians of the load machines' figures for each second. All rows but the third also tripled the gap for each link under junctions. That
+alone took the p99 at 300,000/s to 51-58 ms, but it did nothing for `hot` and slowed `round` a little, so it was not kept. So a node takes its row's junction from 2,500 calls a second. We chose the rate as the signal, not the latency,
+because a node that has switched could not tell from latency when to switch back. On a network with cheap packets the threshold may be too low.
+
+What did not help there:
+
+| Tried | Result |
+|---|---|
+| A gap of 1-2 ms on replication's links | Up to a fifth fewer segments, the same latency. On three lightly loaded nodes it added 2-3 ms. |
+| A least gap of 2.4 or 4.7 ms on every link, since a relay that calls only the hot primary is not paced | `hot` rose from 191,000 to 231,000 and 255,000/s; junctions gave 275,000 without it. `round` did not gain. |
+| Six batches in flight for a group, not two | Within the noise |
+| A heap touched in advance | Pauses of 3-6 ms once loaded, and a p99 of 85 ms all the same |
+
+**Wrong guess:** a bare echo to one node took 3 ms under load, so we looked for 12 ms in our own code. Echoes between all nodes took
+7 ms at the median and up to 28. Syncs took under 2 ms, and the JVM used 0.6 of a core where the tunnel's two processes used 1.1. We had probed a lucky machine.
+
+## One core (gap kept)
+
+On 150 one-core nodes, `mix` at only 100,000/s leaves a tenth of the core idle. The JVM gets a fifth, and the tunnel and its host take the rest.
+
+| Gap for each link; on replication | `mix` at 100,000/s: p50, p99 | `spread --even` |
+|---|---|---|
+| 50 µs; none | 81-103, 370-529 ms | 197,000-223,000/s |
+| 200 µs; none (kept on one core) | 74-89, 251-391 ms | 204,000-242,000/s |
+| 200 µs; 4 ms | 74-89, 253-481 ms | 214,000-247,000/s |
+| 400 µs; 8 ms | 67-97, 250-637 ms | 200,000-252,000/s |
+
+The JVMs were still warming, which is most of each range. A gap on replication would cost every call on a good network, so it was left out.
+At 300,000/s those 200 machines were past their capacity, load machines included: there were hundreds of elections, and links
+broke on TCP's limit. The 1,000 machines held that rate, with the hot primary's core full.
+
+## A herd of clients (fixed)
+
+When nothing could reach the hot primary, waits of up to 2.5 s lasted as long as the partition, although the election took half a
+second. The samples showed three nodes with twice their packets, and most others with about a quarter fewer. Two of the three were among the addresses
+that the clients had been given. We found three causes by reading, and a test reproduces the last two: 803 of 960 clients ended on one node.
+
+- A router sent its clients away after one election timeout without an answer, which a slightly slow election passes. So all nodes did. It now waits half as long again.
+- One slow or refused attempt sent a client back to its given addresses. Once a listed node has worked, that takes four.
+- The clients of a process share their suspicions. With every node suspect, all chose the one suspected longest ago. They now draw from half.
+
+That fault then cost 0.87 s, and a two-way partition 0.73 s in place of 1.15. The same runs found [a hot group whose move
+waited behind a save](images.md), and [a slow disk that was handed its groups back](failover.md).
+
 ## Idle nodes (kept)
 
 An idle node's thread woke 80 times a second, at 350 µs each, and the JIT compiler added up to 1.4% for the first minute. With ticks
@@ -96,18 +161,12 @@ were no use, as we skew them on purpose. Bracketing a barrier's opening before a
 drift, to under 4 ms on one machine. Three parts of 4 cores swapped and judged 11.6 million calls in 15 s. The hot counter's
 calls all go to one part, which limits a run to some minutes.
 
-## Smaller changes
-
-- After a one-way partition healed, calls waited 1.2 s when the node took its groups back. The likely cause is connections that TCP had
-  backed off, so a router now drops its links to a primary that was replaced while silent. That fault was not run again.
-
 ## The next idea for each miss
 
 | Miss | Next |
 |---|---|
-| p99 of `mix` | G1 paused for 21 ms at the median, 93 ms at p99, and a call passes three nodes. The longest pauses came as the heap grew into untouched memory. Try ZGC on a heap touched in advance; our two attempts gave no figure. Then fewer packets: send an entry to one backup at once and the other lazily, and let reads share the next write's round. |
-| `round`, `hot` | They are 6,000 callers divided by a latency of 25 ms, mostly in the tunnel. Measure on a real network first. |
-| Waits over 1 s | Timeouts have been shortened since, and clients try several nodes at once. Repeat the partitions on real machines, with `--record`. |
-| Packets for each call | Try junctions at 48 nodes (12 links in place of 47), and a gap of 1-2 ms on replication's links, so that a team's groups share packets. Neither has been measured. |
-| Relayed against direct | Still arithmetic at 48 nodes. Commit `7b2cf06` has the trial. |
-| Throughput per node at 1,000 | A call takes 8 hops there against 6, on about as many links, so expect about 0.7 at best. A cube would have half the links. |
+| p99 of `mix` | One bare round trip under that load has a p99 above the target, so measure on a real network first. Then the blend of direct and relayed calls. |
+| `round` | Five calls in a row, each as slow as the slowest machine, with two thirds of the cores idle. Let a chain run its two merges side by side, and let a barrier's release carry the read. |
+| `hot` | It is 6,000 callers divided by four round trips. A junction could send one reply for its whole row. |
+| A stalled connection costs 2 s | Questions of who leads take the control lane, so they miss a stall of the data lane. Ask on the lane that the calls took. |
+| Throughput per node at 1,000 | Each of a node's 58 links carries too little to batch, and a closed loop runs at the pace of the slowest machines. A cube would have half the links. |
