@@ -101,7 +101,8 @@ its limit, the upload is cancelled, and begins again after the save.
 Two choices were rejected by argument. Ending an upload that makes no progress leaves a slow receiver free to hold the log.
 Always cancelling at the limit never refills a receiver that needs longer than the log takes to fill. That can still
 happen to a primary short of memory. Sending the snapshot's file would mend it, but the store reads snapshots only at
-the start. And a hung receiver still holds one of the sender's two places for uploads.
+the start. From reading only: a hung receiver holds one of the sender's two places for uploads, or both if it needs two groups. And bytes
+read ahead are not counted as state, so with two very large groups a node could come near the end of its memory.
 
 ## What still pauses
 

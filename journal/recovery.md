@@ -125,6 +125,6 @@ is in the sender's log, and it takes the snapshot.
 
 ## Still open
 
-- If the second of two such forces has the earlier clock, the first history may win. The calls since the second force are then gone. In the
-  scripts the group also stops until it is forced again.
+- If the second of two such forces has the earlier clock, the first history may win. The calls since the second force are then gone. The
+  replicas log what they discard. The group may stop until it is forced again, but with a brief cut between two replicas it went on in 20 seeds of 20.
 - From reading only: a force can undo a split. The child's replica on an absent node is not told so when it returns.

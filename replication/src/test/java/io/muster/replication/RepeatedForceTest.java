@@ -27,7 +27,7 @@ class RepeatedForceTest {
         }
     }
 
-    /** If the first history wins, the group stops until it is forced again, so the loss is not silent. */
+    /** The first history may win, and the group may then need another force. */
     @ParameterizedTest
     @MethodSource("seeds")
     void aClockThatStandsStillOrGoesBackMergesNothing(long seed) {
