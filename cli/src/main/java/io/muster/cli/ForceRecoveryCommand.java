@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +43,7 @@ final class ForceRecoveryCommand implements Runnable {
     private final Set<Integer> runningNodes = new HashSet<>();
     private final Set<Integer> forced = new HashSet<>();
     private final Set<String> printed = new HashSet<>();
+    private IntPredicate isChosen = _ -> true;
     private List<Integer> stuck = List.of();
     private int calmSurveys;
 
@@ -58,6 +60,10 @@ final class ForceRecoveryCommand implements Runnable {
         stuck = stuckIn(view);
         if (stuck.isEmpty() || !stuck.containsAll(groups)) {
             throw CommandFailure.refused("only a stuck group can be forced, and the stuck groups are " + stuck);
+        }
+        if (!all) { // A group that was about to split comes back in two parts.
+            isChosen = group -> groups.contains(group)
+                    || groups.contains(view.map().groupOwning(group).id());
         }
         forceStuckGroups(view, survey);
         if (forced.isEmpty() || !Patience.await(FOLLOW_FOR, PAUSE, () -> followUp(survey))) {
@@ -78,9 +84,7 @@ final class ForceRecoveryCommand implements Runnable {
 
     private void forceStuckGroups(ClusterView view, Survey survey) {
         ClusterHealth health = view.health();
-        stuck = stuckIn(view).stream()
-                .filter(group -> all || groups.contains(group))
-                .toList();
+        stuck = stuckIn(view).stream().filter(isChosen::test).toList();
         calmSurveys = stuck.isEmpty() ? calmSurveys + 1 : 0;
         runningNodes.addAll(view.statuses().keySet());
         for (int group : stuck) {

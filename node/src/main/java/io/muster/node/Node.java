@@ -91,7 +91,7 @@ public final class Node {
                 junctions,
                 postbox,
                 condition,
-                group -> map().nodesOf(group)));
+                this::map));
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
         reception = new Reception(id, this::map, clock, groups, condition, relays);
         home = new RelayHome(

@@ -263,6 +263,14 @@ public final class ClusterMap {
         return since == 0 ? decode(changes) : withEntries(newer, in);
     }
 
+    /** The same map at a far later version, so that it replaces whole any map of a history that a force has undone. */
+    ClusterMap renewedAt(long version) {
+        return with(
+                new Header(clusterId(), version, version, version, version, header.nextNodeId(), header.planned()),
+                List.of(),
+                groups.stream().map(group -> group.replanned(version)).toList());
+    }
+
     /** This map with entries added or replaced. Each collection is in rising order of id. */
     ClusterMap with(Header newer, Collection<Member> newMembers, Collection<Group> newGroups) {
         List<Member> listed = merge(members, newMembers, Member::id);

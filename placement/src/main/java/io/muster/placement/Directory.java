@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Directory implements LiveObject {
     static final String SEED = "$seed";
+    static final String RENEW = "$renew";
     static final String CHANGES = "$changes";
     static final String ANNOUNCE = "$announce";
     static final String REPORT = "$report";
@@ -43,6 +44,8 @@ final class Directory implements LiveObject {
                     "cancel-drain",
                     UPDATES,
                     SEED,
+                    UPDATES,
+                    RENEW,
                     UPDATES,
                     CHANGES,
                     READS,
@@ -71,6 +74,7 @@ final class Directory implements LiveObject {
                 case "map" -> call.complete(Values.result(map == null ? null : map.encode()));
                 case CHANGES -> call.complete(Values.result(changesSince(in.integer("VERSION"))));
                 case SEED -> seed(ClusterMap.decode(in.bytes("MAP")), call);
+                case RENEW -> renew(in.integer("VERSION"), call);
                 case "join" -> join(readMember(in), call);
                 case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
                 case "cancel-drain" -> call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in)))));
@@ -128,6 +132,13 @@ final class Directory implements LiveObject {
             map = first;
             earlyJoins.forEach((waiter, member) -> call.wake(waiter, admit(member)));
             earlyJoins.clear();
+        }
+        call.complete(seeded().version());
+    }
+
+    private void renew(long version, Invocation call) {
+        if (seeded().version() < version) {
+            map = seeded().renewedAt(version);
         }
         call.complete(seeded().version());
     }

@@ -83,6 +83,11 @@ public record Group(
         return new Group(id, end, intended, version, moves, others, intended, NONE, splitAt, version);
     }
 
+    /** The same target, as a plan newer than any that the group may have followed. */
+    Group replanned(long version) {
+        return new Group(id, end, target, version, moving, leaving, intended, lead, splitAt, version);
+    }
+
     Group arrived(long version) {
         return new Group(id, end, target, planVersion, false, List.of(), intended, lead, splitAt, version);
     }

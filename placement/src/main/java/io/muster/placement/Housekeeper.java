@@ -101,7 +101,8 @@ public final class Housekeeper {
             return;
         }
         if (steward == null || stewardTerm != last.term()) {
-            steward = new Steward(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
+            Planner planner = new Planner(settings, suspicions, balancer, gossip::neighboursOf);
+            steward = new Steward(node, gossip, planner, node.eraOf(last.term()));
             stewardTerm = last.term();
         }
         steward.tick(last.appliedIndex(), now);

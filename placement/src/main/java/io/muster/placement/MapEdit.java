@@ -97,7 +97,7 @@ final class MapEdit {
     /** A primary tells where its group's range ends, and which plan it has reached, if any. */
     void report(int id, int end, long reachedPlan) {
         Group group = group(id);
-        if (end == group.splitAt()) {
+        if (id < end && end < group.end()) {
             put(group.part(id, end, version));
             put(group.part(end, group.end(), version));
             planned = false;

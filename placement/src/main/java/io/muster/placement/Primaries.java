@@ -74,9 +74,11 @@ final class Primaries {
     }
 
     private boolean split(Group group, ReplicaReport replica) {
-        boolean due = group.splitAt() != Group.NONE && group.splitAt() < replica.end();
+        // A range is wider than in the map if a force has undone a split that no running node knew of.
+        int slot = replica.end() > group.end() ? group.end() : group.splitAt();
+        boolean due = slot != Group.NONE && slot < replica.end();
         if (due) {
-            node.split(group.id(), group.splitAt());
+            node.split(group.id(), slot);
         }
         return due;
     }

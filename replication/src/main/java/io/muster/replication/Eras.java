@@ -8,7 +8,7 @@ import java.util.random.RandomGenerator;
  * Two forces may have no disk in common, so the operator's clock orders them, and chance keeps them apart if it fails.
  * From the top, a term has 31 bits of seconds, 12 of chance, and 20 that count elections.
  */
-final class Eras {
+public final class Eras {
     private static final int COUNT_BITS = 20;
     private static final int CHANCE_BITS = 12;
     private static final long FIRST_SECOND =
@@ -19,12 +19,16 @@ final class Eras {
 
     private Eras() {}
 
-    static long of(long term) {
+    public static long of(long term) {
         return term >>> COUNT_BITS;
     }
 
     static long of(Position position) {
         return of(position.term());
+    }
+
+    static long firstTermOf(long term) {
+        return of(term) << COUNT_BITS;
     }
 
     /** A term in a new era, which is later than this term's and than those of earlier seconds. */

@@ -25,6 +25,14 @@ public record HardState(long term, int votedFor, long commit, long trustedLineag
         return new HardState(0, Replica.NOBODY, 0, 0, 0, false);
     }
 
+    /** For a replica whose log starts at the position. A stand-in lacks all that the true child has done. */
+    public HardState bornAt(Position birth) {
+        HardState born = term >= birth.term()
+                ? this
+                : new HardState(birth.term(), Replica.NOBODY, commit, trustedLineage, trustedAfter, lost);
+        return birth.equals(Position.STAND_IN) ? born.damaged() : born;
+    }
+
     public HardState damaged() {
         return new HardState(term, votedFor, commit, 0, 0, true);
     }

@@ -44,7 +44,8 @@ public final class Leader {
         fitAt = state.host.now();
         matchFeedsToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
-        state.append(new Entry(state.term(), new byte[] {Entry.NEW_TERM}));
+        byte[] opening = Eras.of(log.last()) < Eras.of(state.term()) ? state.host.commandToOpenEra() : null;
+        state.append(new Entry(state.term(), opening == null ? new byte[] {Entry.NEW_TERM} : opening));
         firstIndex = log.lastIndex();
     }
 

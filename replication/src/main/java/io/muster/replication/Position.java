@@ -11,6 +11,17 @@ public record Position(long term, long index) implements Comparable<Position> {
     /** Where a new group's log starts. It is past {@link #NOTHING}, so an empty replica needs a snapshot. */
     public static final Position BIRTH = new Position(1, 1);
 
+    /**
+     * Where the log of a stand-in starts: a forced group's old copy of a range that was split off it. Any log of the
+     * true child is more advanced and replaces it, so it serves only if it is forced in turn.
+     */
+    public static final Position STAND_IN = new Position(0, 1);
+
+    /** A child is born in the era of its split, and so replaces one whose split a force has undone. */
+    public static Position birthBy(Entry split) {
+        return new Position(Math.max(BIRTH.term, Eras.firstTermOf(split.term())), BIRTH.index);
+    }
+
     @Override
     public int compareTo(Position other) {
         return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);

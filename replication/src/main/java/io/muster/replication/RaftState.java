@@ -160,11 +160,12 @@ final class RaftState {
     /**
      * Gives up this replica's data, and returns true, if part of a log of a later era contradicts what is committed
      * here. That log must be the leader's, or more advanced than this one. Nothing less is proof: a term alone does not
-     * show that anyone has gone on without this data.
+     * show that anyone has gone on without this data. A stand-in gives way to a log of any era.
      */
     boolean giveWayTo(long theirTerm, Position previous, List<Entry> entries) {
         long committedTerm = log.termAt(commit);
-        if (Eras.of(theirTerm) <= Eras.of(committedTerm) || previous.index() > commit) {
+        boolean standsIn = log.positionAt(commit).equals(Position.STAND_IN);
+        if ((!standsIn && Eras.of(theirTerm) <= Eras.of(committedTerm)) || previous.index() > commit) {
             return false;
         }
         int overlap = (int) Math.min(entries.size(), commit - previous.index());

@@ -43,13 +43,15 @@ final class Recovery {
 
     /** The log's end is the one in memory: an entry that is not yet durable may have been acknowledged elsewhere. */
     static Testimony testimony(RaftState state, long inquirerLife) {
+        // A stand-in's members are its parent's, and must not be taken for the true child's.
+        boolean standsIn = state.log.last().equals(Position.STAND_IN);
         return new Testimony(
                 state.term(),
                 inquirerLife,
                 state.log.last(),
                 state.isLost(),
-                state.committedMembership(),
-                state.log.membership());
+                standsIn ? Membership.UNKNOWN : state.committedMembership(),
+                standsIn ? Membership.UNKNOWN : state.log.membership());
     }
 
     /** A replica with no state learns whom to ask from those who write to it. */
@@ -101,7 +103,7 @@ final class Recovery {
             return false;
         }
         int best = Replica.NOBODY;
-        Position target = Position.BIRTH;
+        Position target = force == null ? Position.BIRTH : Position.STAND_IN;
         for (Map.Entry<Integer, Testimony> witness : testimonies.entrySet()) {
             if (!witness.getValue().last().isBefore(target)) {
                 best = witness.getKey();

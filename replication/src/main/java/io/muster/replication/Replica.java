@@ -268,8 +268,7 @@ public final class Replica {
     public HardState childState(long splitIndex, long childTerm) {
         HardState parent = hardState();
         boolean firstLife = recovery == null && splitIndex > parent.trustedAfter();
-        long term = Math.max(childTerm, Position.BIRTH.term());
-        return new HardState(term, NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
+        return new HardState(childTerm, NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
     }
 
     private void onAppend(int from, Append append) {

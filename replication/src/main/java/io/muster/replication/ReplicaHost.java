@@ -2,6 +2,7 @@ package io.muster.replication;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Everything outside a replica: time, randomness, disk and network. No method may call back into the replica. */
 public interface ReplicaHost {
@@ -45,6 +46,11 @@ public interface ReplicaHost {
 
     /** Where the group is meant to be. A replica that all its peers have left behind asks there. */
     List<Integer> plannedNodes();
+
+    /** What must be applied before anything else that follows a force, or null. */
+    default byte @Nullable [] commandToOpenEra() {
+        return null;
+    }
 
     /** The node needs entries that are gone. Repeated for as long as that is so. */
     void sendSnapshot(int node);

@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import java.util.Arrays;
+import java.util.NavigableSet;
 
 /** The entries that a primary proposes. Each starts with its kind. */
 final class Commands {
@@ -18,6 +19,9 @@ final class Commands {
 
     /** How calls of deployed types ended, as the primary ran them. */
     static final int ROUNDS = CALLS + 3;
+
+    /** Varint slots, falling: a forced group gives up the range from each, which another group may own by now. */
+    static final int CEDE = CALLS + 4;
 
     private Commands() {}
 
@@ -42,6 +46,12 @@ final class Commands {
 
     static byte[] split(int slot) {
         return new ByteWriter().u8(SPLIT).varint(slot).toArray();
+    }
+
+    static byte[] cede(NavigableSet<Integer> slots) {
+        ByteWriter out = new ByteWriter().u8(CEDE);
+        slots.descendingSet().forEach(out::varint);
+        return out.toArray();
     }
 
     static byte[] rounds(byte[] rounds) {

@@ -93,7 +93,7 @@ public final class Condition {
             slowSince = slow ? slowSince : now;
             slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + now - slowSince, LONGEST_DOUBT_MILLIS);
         }
-        if (slow != now < slowUntil) {
+        if (slow != (now < slowUntil)) {
             slow = !slow;
             LOG.info(slow ? "The disk is slow: declining primaries" : "The disk is prompt again");
         }

@@ -6,12 +6,15 @@ import io.muster.node.link.Leadership;
 import io.muster.node.relay.CallSection;
 import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
+import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
+import io.muster.replication.Eras;
 import io.muster.replication.Force;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
+import io.muster.replication.Position;
 import io.muster.replication.Replica;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
@@ -225,7 +228,8 @@ public final class Group {
             bytes += entry.bytes().length;
             switch (entry.kind()) {
                 case Commands.CALLS -> applyCalls(entry);
-                case Commands.SPLIT -> applySplit(entry.body().natural());
+                case Commands.SPLIT -> applySplit(entry);
+                case Commands.CEDE -> applyCession(entry.body());
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
                 case Commands.AUDIT -> groups.snapshots.audit(this);
@@ -267,6 +271,11 @@ public final class Group {
         return slot > id && slot < end() && membership.learners().isEmpty();
     }
 
+    /** Whether this replica has gone on after a force with a slot that it had split off by that term. */
+    boolean hasTakenBack(int slot, long term) {
+        return slot < end() && Eras.of(replica.log().termAt(appliedIndex)) > Eras.of(term);
+    }
+
     /** Tells those who send calls here to look elsewhere. */
     void retire() {
         retired = true;
@@ -306,16 +315,30 @@ public final class Group {
         }
     }
 
-    private void applySplit(int slot) {
-        Membership membership = replica.log().membershipAt(appliedIndex);
-        if (!canSplitAt(slot, membership)) {
-            return;
+    private void applySplit(Entry entry) {
+        int slot = entry.body().natural();
+        if (canSplitAt(slot, replica.log().membershipAt(appliedIndex))) {
+            splitOff(slot, Position.birthBy(entry));
         }
+    }
+
+    private void applyCession(ByteReader slots) {
+        while (slots.hasMore()) {
+            int slot = slots.natural();
+            if (slot < end()) {
+                splitOff(slot, Position.STAND_IN);
+            }
+        }
+    }
+
+    private void splitOff(int slot, Position birth) {
+        Membership membership = replica.log().membershipAt(appliedIndex);
         groups.snapshots.cancel(this);
         replica.saveCommit(); // Before anything of the child's, so that a restart replays this far and finds its state.
         GroupState upper = state().splitOff(slot);
         if (membership.isVoter(services.self())) {
-            groups.addChild(this, upper, Membership.founding(membership.voters(), membership.planVersion()));
+            Membership founders = Membership.founding(membership.voters(), membership.planVersion());
+            groups.addChild(this, upper, new SnapshotHeader(birth, founders));
         }
         if (primary != null) {
             primary.leader.announceCommit();
@@ -359,7 +382,7 @@ public final class Group {
         return state == null ? LazyState.Size.NONE : state.size();
     }
 
-    private int end() {
+    int end() {
         return state == null ? -1 : state.end();
     }
 }

@@ -11,7 +11,9 @@ import io.muster.replication.Message;
 import io.muster.replication.MessageCodec;
 import io.muster.replication.ReplicaHost;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one replica's effects on the node's store and links. */
 final class GroupHost implements ReplicaHost {
@@ -116,7 +118,13 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public List<Integer> plannedNodes() {
-        return services.plannedNodes().apply(id);
+        return services.map().get().nodesOf(id);
+    }
+
+    @Override
+    public byte @Nullable [] commandToOpenEra() {
+        NavigableSet<Integer> slots = groups.possibleSplitsOf(id);
+        return slots.isEmpty() ? null : Commands.cede(slots);
     }
 
     @Override

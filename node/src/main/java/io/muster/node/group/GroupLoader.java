@@ -3,7 +3,6 @@ package io.muster.node.group;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
-import io.muster.replication.Membership;
 import io.muster.replication.Position;
 import io.muster.state.GroupState;
 import io.muster.storage.Store;
@@ -52,9 +51,9 @@ final class GroupLoader {
     }
 
     /** Takes the state that a replayed split has made. Returns false if the disk has no data of that child. */
-    boolean offer(Group parent, GroupState state, Membership membership) {
+    boolean offer(Group parent, GroupState state, SnapshotHeader birth) {
         int id = state.start();
-        children.put(id, new Start(new SnapshotHeader(Position.BIRTH, membership), state, parent));
+        children.put(id, new Start(birth, state, parent));
         GroupRecord record = unloaded.get(id);
         if (record != null && record.base() == GroupRecord.Base.NONE) {
             unloaded.remove(id);

@@ -23,8 +23,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -261,9 +263,9 @@ public final class Groups {
     }
 
     /** A child that has spoken before the split was applied here keeps its term, and any data that it has (M4). */
-    void addChild(Group parent, GroupState state, Membership membership) {
+    void addChild(Group parent, GroupState state, SnapshotHeader birth) {
         int id = state.start();
-        if (loader != null && loader.offer(parent, state, membership)) {
+        if (loader != null && loader.offer(parent, state, birth)) {
             return;
         }
         Group early = find(id);
@@ -276,9 +278,9 @@ public final class Groups {
         if (early != null) {
             retire(early);
         }
-        GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState);
+        GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState.bornAt(birth.position()));
         services.store().saveRecord(id, record.encode());
-        Group child = add(id, record, new Log(Position.BIRTH, membership), state, false);
+        Group child = add(id, record, new Log(birth.position(), birth.membership()), state, false);
         if (early != null) {
             child.replica.inheritForce(early.replica);
         }
@@ -289,6 +291,13 @@ public final class Groups {
             child.replica.awaitCandidate();
         }
         LOG.info("Group {} split off group {}", id, parent.id);
+    }
+
+    /** Where a forced group may have split without its log showing it: other groups start there, or were about to. */
+    NavigableSet<Integer> possibleSplitsOf(int id) {
+        NavigableSet<Integer> slots = new TreeSet<>(inOrder.keySet());
+        services.map().get().groups().forEach(planned -> Collections.addAll(slots, planned.id(), planned.splitAt()));
+        return slots.subSet(id, false, byId.get(id).end(), false);
     }
 
     /** Deletes a replica on its own group's word, never because a map lacks it (M6). */
@@ -329,6 +338,12 @@ public final class Groups {
 
     /** Makes an empty replica if the sender counts this node as a member, later than any removal. */
     private @Nullable Group greetStranger(int from, int id, Message message) {
+        for (Group lower : inOrder.headMap(id).values()) {
+            if (lower.hasTakenBack(id, message.term())) {
+                lower.split(id); // The sender would be a second owner. A child of this era replaces it.
+                return null;
+            }
+        }
         long memberAtVersion = switch (message) {
             case Message.Append append -> append.membershipVersion();
             case Message.Inquiry inquiry when inquiry.asVoter() -> inquiry.membershipVersion();

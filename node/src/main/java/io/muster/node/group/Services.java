@@ -4,12 +4,12 @@ import io.muster.node.NodeSettings;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
+import io.muster.placement.ClusterMap;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import io.muster.storage.Store;
-import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** What all of a node's replicas share. Used on the node's thread. */
@@ -25,4 +25,4 @@ public record Services(
         Junctions junctions,
         Replies replies,
         Condition condition,
-        IntFunction<List<Integer>> plannedNodes) {}
+        Supplier<ClusterMap> map) {}
