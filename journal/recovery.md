@@ -123,8 +123,32 @@ Going by the era of the committed entry would be unsafe: the group may have comm
 without its knowing yet. So the sender shows the base of its log. If the receiver lacks that position, none of its entries of later eras
 is in the sender's log, and it takes the snapshot.
 
+## A force that goes back past a split
+
+We had noted, from reading, that a force can undo a split, and took it for a stray replica. `ForcedSplitTest` showed far more: with A
+gone, B wiped and C on a disk from before the cluster grew, 247 of 300 runs failed. The forced parent took its child's range back, so
+two groups answered for the same objects. Or it split again, and the new child began at the same position as the old one with another state.
+Calls made after the force were lost, and nodes stopped on broken invariants.
+
+| Option | Why not |
+|---|---|
+| Refuse to force a group that may have split | Replacing a dead node orders every group to split, the stuck one too. It could then never be forced. |
+| The force always wins | It would erase a child that is running elsewhere with newer data. |
+| Refuse calls while the range is wider than the map's | A map that returns with A, days later, would take the range and what was written to it since. |
+| A child serves only once the directory knows of it | It puts the directory on the call path. |
+
+So the choice is made once, by the first entry of the new era:
+
+- **Splits that a running node knows of, or that were ordered, stand.** That entry cedes their ranges. Each becomes a *stand-in*, whose log
+  starts before any true child's. It gives way to the true child, and serves only if it is forced too.
+- **Splits that nobody knows of are undone.** A child is now born in its split's era. When the old child speaks, the parent splits there
+  again, and the new child replaces it by the usual rule.
+
+One seed in 200 then stayed unhealthy. The forced directory had used version numbers again, and A's map, which takes only changes, had become
+a mixture of two histories. A forced directory now renews its map at a version as large as its era, which replaces every map whole.
+
 ## Still open
 
 - If the second of two such forces has the earlier clock, the first history may win. The calls since the second force are then gone. The
   replicas log what they discard. The group may stop until it is forced again, but with a brief cut between two replicas it went on in 20 seeds of 20.
-- From reading only: a force can undo a split. The child's replica on an absent node is not told so when it returns.
+- Absent nodes that make a majority of a membership which no running node knows of will serve when they return. Nothing can tell them not to.
