@@ -3,6 +3,7 @@ package io.muster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.state.GroupState;
+import io.muster.state.GroupStates;
 import io.muster.state.Slots;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,19 @@ class HousekeeperTest {
         assertThat(cluster.runUntilHealthy()).isLessThan(20_000);
         assertThat(cluster.groups.values())
                 .allMatch(group -> Group.sameNodes(group.voters, List.of(0, 2, replacement)));
+    }
+
+    @Test
+    void aGroupThatHasTakenBackARangeSplitsWhereTheMapSays() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        FakeGroup parent = cluster.groups.get(0);
+        FakeGroup undone = cluster.groups.remove(parent.state.end());
+        undone.voters.clear();
+        parent.state = new GroupStates(SystemTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS)
+                .empty(0, undone.state.end());
+
+        cluster.runUntilHealthy();
+        assertThat(parent.state.end()).isEqualTo(undone.id());
     }
 
     @Test
