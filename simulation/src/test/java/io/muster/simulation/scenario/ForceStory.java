@@ -1,0 +1,87 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.model.Request;
+import io.muster.state.Slots;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+
+/** The stage for forces that go back past splits. There is a counter in every part, and the old disks hold 1 in each. */
+abstract class ForceStory extends Story {
+    private static final int PARTS = 32;
+    static final List<String> COUNTERS = IntStream.range(0, PARTS)
+            .mapToObj(part -> tagIn(part * Slots.COUNT / PARTS, (part + 1) * Slots.COUNT / PARTS))
+            .toList();
+
+    final MemoryDisk.Copy oldDiskOfB;
+    final MemoryDisk.Copy oldDiskOfC;
+
+    ForceStory() {
+        addToEach();
+        oldDiskOfB = b.drive().disk().copy();
+        oldDiskOfC = c.drive().disk().copy();
+    }
+
+    /** A force may lose calls, so each story checks its own. */
+    @AfterEach
+    @Override
+    void everyPromiseWasKept() {
+        cluster.compareReplicas();
+    }
+
+    void addToEach() {
+        COUNTERS.forEach(counter -> call(Request.of("counter", counter, "add", 1)));
+        world.runFor(2 * SECOND);
+    }
+
+    long read(String counter) {
+        Answer answer = send(Request.of("counter", counter, "get"));
+        assertThat(world.runUntil(answer::isGiven, MINUTE))
+                .as("%s is served", counter)
+                .isTrue();
+        return answer.result().number();
+    }
+
+    List<Machine> grow(int nodes) {
+        List<Machine> newcomers =
+                Stream.generate(cluster.operator()::join).limit(nodes).toList();
+        within(MINUTE, cluster.operator()::isIdle);
+        world.runFor(SECOND);
+        untilHealthy();
+        world.runFor(3 * SECOND);
+        return newcomers;
+    }
+
+    /** A is gone, B is wiped and C has its old disk. */
+    void strike() {
+        List.of(a, b, c).forEach(Machine::cutPower);
+        b.drive().disk().wipe();
+        c.drive().disk().restore(oldDiskOfC);
+        world.runFor(SECOND);
+        List.of(b, c).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+    }
+
+    /** As the command does with --all. */
+    void forceAll() {
+        for (int survey = 0; survey < 10; survey++) {
+            cluster.health().stuckGroups().forEach(stuck -> force(stuck.group()));
+            world.runFor(500 * MILLISECOND);
+        }
+    }
+
+    void force(int group) {
+        cluster.health().holdersOf(group).stream()
+                .filter(cluster.health().votersOf(group)::contains)
+                .forEach(node -> resultOf(cluster.operator().forceRecovery(cluster.machineOf(node), group)));
+    }
+}
