@@ -8,7 +8,6 @@ import io.muster.node.link.Topic;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.LocalNode;
 import io.muster.placement.ReplicaReport;
-import io.muster.replication.Eras;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -35,11 +34,6 @@ record Housekeeping(
     @Override
     public List<ReplicaReport> replicas() {
         return groups.reports();
-    }
-
-    @Override
-    public long eraOf(long term) {
-        return Eras.of(term);
     }
 
     @Override

@@ -2,16 +2,14 @@ package io.muster.node;
 
 import io.muster.node.link.NodeClock;
 import io.muster.node.relay.Connection;
+import io.muster.node.relay.OwnCall;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.relay.Session;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
-import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
-import io.muster.protocol.Values;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,9 +33,7 @@ final class SystemCalls {
 
     void call(String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result) {
         ByteWriter frame = new ByteWriter().u8(Frames.CALL).varint(0);
-        CallHeader.unrecorded(frame, logged ? CallHeader.LOGGED : 0, CallHeader.DEFAULT_NAMESPACE);
-        Operation.begin(frame, type, name, method);
-        arguments.forEach(argument -> Values.write(frame, argument));
+        new OwnCall(type, name, method, arguments, logged).write(frame);
         Call call = new Call(result);
         underWay.add(call);
         call.session.receive(frame.array(), 0, frame.size());

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Directory implements LiveObject {
     static final String SEED = "$seed";
-    static final String RENEW = "$renew";
     static final String CHANGES = "$changes";
     static final String ANNOUNCE = "$announce";
     static final String REPORT = "$report";
@@ -45,7 +44,7 @@ final class Directory implements LiveObject {
                     UPDATES,
                     SEED,
                     UPDATES,
-                    RENEW,
+                    SystemTypes.RENEW,
                     UPDATES,
                     CHANGES,
                     READS,
@@ -74,7 +73,7 @@ final class Directory implements LiveObject {
                 case "map" -> call.complete(Values.result(map == null ? null : map.encode()));
                 case CHANGES -> call.complete(Values.result(changesSince(in.integer("VERSION"))));
                 case SEED -> seed(ClusterMap.decode(in.bytes("MAP")), call);
-                case RENEW -> renew(in.integer("VERSION"), call);
+                case SystemTypes.RENEW -> renew(ClusterMap.decode(in.bytes("MAP")), in.integer("VERSION"), call);
                 case "join" -> join(readMember(in), call);
                 case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
                 case "cancel-drain" -> call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in)))));
@@ -136,11 +135,9 @@ final class Directory implements LiveObject {
         call.complete(seeded().version());
     }
 
-    private void renew(long version, Invocation call) {
-        if (seeded().version() < version) {
-            map = seeded().renewedAt(version);
-        }
-        call.complete(seeded().version());
+    private void renew(ClusterMap known, long version, Invocation call) {
+        ClusterMap newest = map == null || map.version() < known.version() ? known : map;
+        seed(newest.renewedAt(Math.max(version, newest.version() + 1)), call);
     }
 
     private void join(Member details, Invocation call) {

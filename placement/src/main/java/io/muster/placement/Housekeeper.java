@@ -101,8 +101,7 @@ public final class Housekeeper {
             return;
         }
         if (steward == null || stewardTerm != last.term()) {
-            Planner planner = new Planner(settings, suspicions, balancer, gossip::neighboursOf);
-            steward = new Steward(node, gossip, planner, node.eraOf(last.term()));
+            steward = new Steward(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
             stewardTerm = last.term();
         }
         steward.tick(last.appliedIndex(), now);

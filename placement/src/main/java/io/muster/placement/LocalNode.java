@@ -19,9 +19,6 @@ public interface LocalNode {
     /** This node's replicas, in rising order of group. */
     List<ReplicaReport> replicas();
 
-    /** 0 until the term's group is forced. Each force then gives a number far above any count of a map's versions. */
-    long eraOf(long term);
-
     /**
      * Calls an idempotent method of a system type through the node's own relay; it may run more than once, and late.
      * The node tries for a few seconds, then completes with a result whose status is {@link Status#NOT_SENT}.

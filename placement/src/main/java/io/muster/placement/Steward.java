@@ -16,17 +16,15 @@ final class Steward {
     private final NamespaceDrops drops;
     private final Errand reading;
     private final Errand deciding;
-    private final long era;
     private long readAtIndex = -1;
     private long publishedVersion;
     private long awaitedVersion;
     private long steppedVersion;
     private long nextStepMillis;
 
-    Steward(LocalNode node, Gossip gossip, Planner planner, long era) {
+    Steward(LocalNode node, Gossip gossip, Planner planner) {
         this.gossip = gossip;
         this.planner = planner;
-        this.era = era;
         drops = new NamespaceDrops(node);
         reading = new Errand(node, SystemTypes.CLUSTER);
         deciding = new Errand(node, SystemTypes.CLUSTER);
@@ -39,9 +37,6 @@ final class Steward {
             reading.read(Directory.CHANGES, List.of(gossip.map().version()), changes -> publish(changes, appliedIndex));
         }
         ClusterMap map = gossip.map();
-        if (current && map.version() < era && deciding.isFree()) {
-            deciding.write(Directory.RENEW, List.of(era), _ -> {});
-        }
         boolean due = now >= nextStepMillis || map.version() != steppedVersion || planner.isDrafting();
         if (due && current && map.version() >= awaitedVersion && deciding.isFree()) {
             nextStepMillis = now + IDLE_STEP_MILLIS;

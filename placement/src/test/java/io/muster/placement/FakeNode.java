@@ -79,11 +79,6 @@ final class FakeNode implements LocalNode {
     }
 
     @Override
-    public long eraOf(long term) {
-        return 0;
-    }
-
-    @Override
     public void call(
             String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result) {
         Housekeeper caller = housekeeper;

@@ -27,8 +27,14 @@ public final class Eras {
         return of(position.term());
     }
 
+    /** No election is held in it. */
     static long firstTermOf(long term) {
         return of(term) << COUNT_BITS;
+    }
+
+    /** Keeps the order of numbers, and lets chance separate equal ones from different eras. */
+    static long withChanceOf(long number, long term) {
+        return (number << CHANCE_BITS) + of(term) % (1L << CHANCE_BITS);
     }
 
     /** A term in a new era, which is later than this term's and than those of earlier seconds. */
@@ -36,11 +42,11 @@ public final class Eras {
         long byClock = (Math.clamp(epochSecond, FIRST_SECOND, LAST_SECOND) - FIRST_SECOND) << CHANCE_BITS;
         long era = Math.max(byClock, of(term) + 1) + random.nextLong(1L << CHANCE_BITS);
         // Should two draw the same era, their terms still differ, so that their logs are seen to.
-        return (era << COUNT_BITS) + random.nextLong(1L << (COUNT_BITS - 1));
+        return (era << COUNT_BITS) + random.nextLong(1, 1L << (COUNT_BITS - 1));
     }
 
     /** A log from before an era may not be the one that others continued in it, so its owner opens its own. */
     static long termToStandIn(long term, Position last, RandomGenerator random) {
-        return of(last) < of(term) ? open(term, FIRST_SECOND, random) : term + 1;
+        return of(last) < of(term + 1) ? open(term, FIRST_SECOND, random) : term + 1;
     }
 }

@@ -30,7 +30,7 @@ public record HardState(long term, int votedFor, long commit, long trustedLineag
         HardState born = term >= birth.term()
                 ? this
                 : new HardState(birth.term(), Replica.NOBODY, commit, trustedLineage, trustedAfter, lost);
-        return birth.equals(Position.STAND_IN) ? born.damaged() : born;
+        return birth.isStandIn() ? born.damaged() : born;
     }
 
     public HardState damaged() {

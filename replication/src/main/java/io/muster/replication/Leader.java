@@ -44,7 +44,8 @@ public final class Leader {
         fitAt = state.host.now();
         matchFeedsToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
-        byte[] opening = Eras.of(log.last()) < Eras.of(state.term()) ? state.host.commandToOpenEra() : null;
+        long era = Eras.of(state.term());
+        byte[] opening = Eras.of(log.last()) < era ? state.host.commandToOpen(era) : null;
         state.append(new Entry(state.term(), opening == null ? new byte[] {Entry.NEW_TERM} : opening));
         firstIndex = log.lastIndex();
     }

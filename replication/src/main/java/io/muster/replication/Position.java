@@ -11,15 +11,22 @@ public record Position(long term, long index) implements Comparable<Position> {
     /** Where a new group's log starts. It is past {@link #NOTHING}, so an empty replica needs a snapshot. */
     public static final Position BIRTH = new Position(1, 1);
 
-    /**
-     * Where the log of a stand-in starts: a forced group's old copy of a range that was split off it. Any log of the
-     * true child is more advanced and replaces it, so it serves only if it is forced in turn.
-     */
-    public static final Position STAND_IN = new Position(0, 1);
-
     /** A child is born in the era of its split, and so replaces one whose split a force has undone. */
     public static Position birthBy(Entry split) {
-        return new Position(Math.max(BIRTH.term, Eras.firstTermOf(split.term())), BIRTH.index);
+        return new Position(Eras.firstTermOf(split.term()) + BIRTH.term, BIRTH.index);
+    }
+
+    /**
+     * Where the log of a stand-in starts: a forced group's old copy of a range that may have been split off it. It is
+     * just before the birth of any child split off since that copy, so it gives way to those and replaces older ones.
+     * The index tells rival stand-ins apart, and puts the one from the nearer ancestor ahead.
+     */
+    public static Position standIn(long termOfCopy, int parent, Entry cession) {
+        return new Position(Eras.firstTermOf(termOfCopy), 1 + Eras.withChanceOf(parent, cession.term()));
+    }
+
+    boolean isStandIn() {
+        return index > 0 && term == Eras.firstTermOf(term);
     }
 
     @Override

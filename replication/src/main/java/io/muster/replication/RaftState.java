@@ -163,18 +163,23 @@ final class RaftState {
      * show that anyone has gone on without this data. A stand-in gives way to a log of any era.
      */
     boolean giveWayTo(long theirTerm, Position previous, List<Entry> entries) {
-        long committedTerm = log.termAt(commit);
-        boolean standsIn = log.positionAt(commit).equals(Position.STAND_IN);
-        if ((!standsIn && Eras.of(theirTerm) <= Eras.of(committedTerm)) || previous.index() > commit) {
-            return false;
-        }
-        int overlap = (int) Math.min(entries.size(), commit - previous.index());
-        long theirs = overlap == 0 ? previous.term() : entries.get(overlap - 1).term();
-        boolean contradicts = theirs > committedTerm || !log.holds(new Position(theirs, previous.index() + overlap));
+        boolean contradicts = previous.index() <= commit && contradictsCommitted(theirTerm, previous, entries);
         if (contradicts) {
             host.superseded(term);
         }
         return contradicts;
+    }
+
+    private boolean contradictsCommitted(long theirTerm, Position previous, List<Entry> entries) {
+        Position committed = log.positionAt(commit);
+        if (committed.isStandIn()) {
+            return !previous.equals(committed);
+        } else if (Eras.of(theirTerm) <= Eras.of(committed)) {
+            return false;
+        }
+        int overlap = (int) Math.min(entries.size(), commit - previous.index());
+        long theirs = overlap == 0 ? previous.term() : entries.get(overlap - 1).term();
+        return theirs > committed.term() || !log.holds(new Position(theirs, previous.index() + overlap));
     }
 
     /** The leader's log, or a more advanced one, has this position, and this log does not. */

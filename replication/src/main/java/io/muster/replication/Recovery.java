@@ -23,6 +23,9 @@ final class Recovery {
     /** A replica that a force did not name is still copied from, unless it falls silent for this long. */
     private static final long UNNAMED_SILENCE_MILLIS = 1000;
 
+    /** Only a force is content with a stand-in. */
+    private static final Position ANY_STATE = new Position(0, 1);
+
     private final RaftState state;
     private final Map<Integer, Testimony> testimonies = new TreeMap<>();
     private final Map<Integer, Long> heardAt = new TreeMap<>();
@@ -44,7 +47,7 @@ final class Recovery {
     /** The log's end is the one in memory: an entry that is not yet durable may have been acknowledged elsewhere. */
     static Testimony testimony(RaftState state, long inquirerLife) {
         // A stand-in's members are its parent's, and must not be taken for the true child's.
-        boolean standsIn = state.log.last().equals(Position.STAND_IN);
+        boolean standsIn = state.log.last().isStandIn();
         return new Testimony(
                 state.term(),
                 inquirerLife,
@@ -103,7 +106,7 @@ final class Recovery {
             return false;
         }
         int best = Replica.NOBODY;
-        Position target = force == null ? Position.BIRTH : Position.STAND_IN;
+        Position target = force == null ? Position.BIRTH : ANY_STATE;
         for (Map.Entry<Integer, Testimony> witness : testimonies.entrySet()) {
             if (!witness.getValue().last().isBefore(target)) {
                 best = witness.getKey();

@@ -48,7 +48,7 @@ public interface ReplicaHost {
     List<Integer> plannedNodes();
 
     /** What must be applied before anything else that follows a force, or null. */
-    default byte @Nullable [] commandToOpenEra() {
+    default byte @Nullable [] commandToOpen(long era) {
         return null;
     }
 

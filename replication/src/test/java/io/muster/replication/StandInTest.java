@@ -40,8 +40,9 @@ class StandInTest {
     }
 
     private static void standIn(Host host, List<Integer> parentsVoters) {
-        HardState born = HardState.unfilled().bornAt(Position.STAND_IN);
-        Log log = new Log(Position.STAND_IN, Membership.founding(parentsVoters, 0));
+        Position start = Position.standIn(0, 0, new Entry(0, new byte[0]));
+        HardState born = HardState.unfilled().bornAt(start);
+        Log log = new Log(start, Membership.founding(parentsVoters, 0));
         host.putBack(new FakeGroup.Disk(born, List.of()));
         host.replica = new Replica(host.id, host, Timing.DEFAULT, born, log, true);
     }

@@ -229,7 +229,7 @@ public final class Group {
             switch (entry.kind()) {
                 case Commands.CALLS -> applyCalls(entry);
                 case Commands.SPLIT -> applySplit(entry);
-                case Commands.CEDE -> applyCession(entry.body());
+                case Commands.CEDE -> applyCession(entry);
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
                 case Commands.AUDIT -> groups.snapshots.audit(this);
@@ -322,11 +322,12 @@ public final class Group {
         }
     }
 
-    private void applyCession(ByteReader slots) {
-        while (slots.hasMore()) {
+    private void applyCession(Entry entry) {
+        Position standIn = Position.standIn(replica.log().termAt(appliedIndex - 1), id, entry);
+        for (ByteReader slots = entry.body(); slots.hasMore(); ) {
             int slot = slots.natural();
             if (slot < end()) {
-                splitOff(slot, Position.STAND_IN);
+                splitOff(slot, standIn);
             }
         }
     }

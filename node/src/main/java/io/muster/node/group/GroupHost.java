@@ -11,7 +11,6 @@ import io.muster.replication.Message;
 import io.muster.replication.MessageCodec;
 import io.muster.replication.ReplicaHost;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -122,9 +121,8 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
-    public byte @Nullable [] commandToOpenEra() {
-        NavigableSet<Integer> slots = groups.possibleSplitsOf(id);
-        return slots.isEmpty() ? null : Commands.cede(slots);
+    public byte @Nullable [] commandToOpen(long era) {
+        return EraOpening.commandFor(id, era, services, groups);
     }
 
     @Override

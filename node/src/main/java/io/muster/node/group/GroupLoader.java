@@ -6,11 +6,13 @@ import io.muster.replication.Log;
 import io.muster.replication.Position;
 import io.muster.state.GroupState;
 import io.muster.storage.Store;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** Rebuilds a node's replicas from its disk, parents before the children that are split off them. */
 final class GroupLoader {
     private static final Logger LOG = LoggerFactory.getLogger(GroupLoader.class);
+    private static final Comparator<Start> BY_POSITION =
+            Comparator.comparing(start -> start.header().position());
 
     private final Services services;
     private final Groups groups;
@@ -53,7 +57,7 @@ final class GroupLoader {
     /** Takes the state that a replayed split has made. Returns false if the disk has no data of that child. */
     boolean offer(Group parent, GroupState state, SnapshotHeader birth) {
         int id = state.start();
-        children.put(id, new Start(birth, state, parent));
+        children.merge(id, new Start(birth, state, parent), BinaryOperator.maxBy(BY_POSITION));
         GroupRecord record = unloaded.get(id);
         if (record != null && record.base() == GroupRecord.Base.NONE) {
             unloaded.remove(id);

@@ -5,6 +5,7 @@ import io.muster.node.relay.CallSection;
 import io.muster.node.relay.LoneCaller;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
+import io.muster.replication.Eras;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
@@ -23,10 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -269,6 +268,10 @@ public final class Groups {
             return;
         }
         Group early = find(id);
+        if (early != null && early.hasState() && early.replica.log().last().isBefore(birth.position())) {
+            discard(id, early.replica.term(), "a force has left a newer copy of its range here");
+            early = find(id);
+        }
         if (removed.containsKey(id) || (early != null && early.hasState())) {
             return;
         }
@@ -291,13 +294,6 @@ public final class Groups {
             child.replica.awaitCandidate();
         }
         LOG.info("Group {} split off group {}", id, parent.id);
-    }
-
-    /** Where a forced group may have split without its log showing it: other groups start there, or were about to. */
-    NavigableSet<Integer> possibleSplitsOf(int id) {
-        NavigableSet<Integer> slots = new TreeSet<>(inOrder.keySet());
-        services.map().get().groups().forEach(planned -> Collections.addAll(slots, planned.id(), planned.splitAt()));
-        return slots.subSet(id, false, byId.get(id).end(), false);
     }
 
     /** Deletes a replica on its own group's word, never because a map lacks it (M6). */
@@ -350,7 +346,10 @@ public final class Groups {
             default -> 0;
         };
         GroupRecord marker = removed.get(id);
-        if (memberAtVersion > (marker == null ? 0 : marker.membership().version())) {
+        // A force may have undone the removal.
+        boolean binding = marker != null && Eras.of(marker.hardState().term()) >= Eras.of(message.term());
+        Membership proof = marker != null && binding ? marker.membership() : Membership.UNKNOWN;
+        if (memberAtVersion > proof.version()) {
             if (marker != null) {
                 removed.remove(id);
                 return addEmpty(id, marker.hardState());
@@ -358,8 +357,7 @@ public final class Groups {
             unborn.add(id);
             return addEmpty(id, intact.contains(id) ? HardState.unfilled() : HardState.empty(0));
         }
-        if (marker != null && message instanceof Message.Inquiry inquiry) {
-            Membership proof = marker.membership();
+        if (binding && message instanceof Message.Inquiry inquiry) {
             GroupHost.send(
                     services.peers(),
                     from,

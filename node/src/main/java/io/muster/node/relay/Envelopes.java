@@ -74,6 +74,14 @@ public final class Envelopes {
         out.i32(call.length).i32(origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.offset, call.length);
     }
 
+    /** A run of one call, whose reply no relay waits for. */
+    public static byte[] unawaited(int node, OwnCall call) {
+        ByteWriter out =
+                call.write(new ByteWriter().i32(0).i32(origin(node, 0)).i64(0).i64(0));
+        end(out, 0);
+        return out.toArray();
+    }
+
     /** The origin of a run's only call, or {@link LoneCaller#SEVERAL}. */
     public static int loneOrigin(ByteReader run) {
         boolean alone = run.remaining() >= HEADER_BYTES && run.remaining() - HEADER_BYTES == run.i32();
