@@ -6,39 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.cli.local.SparePorts;
-import io.muster.client.Muster;
-import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Clusters that start, stop, grow, shrink and lose disks. */
 @Timeout(300)
-class LocalClusterIT {
-    private static final int COUNTERS = 50;
-
-    @TempDir
-    Path scratch;
-
-    private Path folder;
-    private Shell shell;
-
-    @BeforeEach
-    void chooseFolder() {
-        folder = scratch.resolve("a cluster");
-    }
-
-    @AfterEach
-    void deleteCluster() throws IOException {
-        LocalCluster.open(folder).delete();
-    }
-
+class LocalClusterIT extends LocalClusterFixture {
     @Test
     void dataOutlivesAStopAndAStalePidFileHarmsNobody() throws Exception {
         LocalCluster cluster = start(1);
@@ -96,11 +71,7 @@ class LocalClusterIT {
         shell.run("call counter c0 get --timeout 2s").fails(3, "deadline");
 
         cluster.start(2);
-        assertThat(Patience.await(
-                        Duration.ofMinutes(1),
-                        Duration.ofMillis(200),
-                        () -> cluster.view().statuses().size() == 3))
-                .isTrue();
+        await(cluster, view -> view.statuses().size() == 3);
         shell.run("call counter c0 get --timeout 2s").fails(3, "deadline");
         assertThat(shell.run("status").succeeds()).contains("force-recovery");
 
@@ -139,30 +110,5 @@ class LocalClusterIT {
             node.finish().succeeds();
         }
         assertNothingIsLost(cluster);
-    }
-
-    private LocalCluster start(int nodes) throws Exception {
-        new Shell(scratch)
-                .run("local start --nodes", nodes, "--port", SparePorts.reserve(), "--dir", folder)
-                .succeeds();
-        LocalCluster cluster = LocalCluster.open(folder);
-        shell = new Shell(scratch).with("MUSTER_CLUSTER", String.join(",", cluster.addresses()));
-        try (Muster muster = cluster.client().connect()) {
-            IntStream.range(0, COUNTERS).forEach(i -> muster.call("counter", "c" + i, "add", i + 1));
-        }
-        return cluster;
-    }
-
-    private static void assertNothingIsLost(LocalCluster cluster) {
-        try (Muster muster = cluster.client().connect()) {
-            IntStream.range(0, COUNTERS)
-                    .forEach(i ->
-                            assertThat(muster.read("counter", "c" + i, "get")).isEqualTo(i + 1L));
-        }
-    }
-
-    private void wipe(NodeProcess node) throws IOException {
-        node.kill();
-        Files.move(node.data(), scratch.resolve("lost-" + node.index()));
     }
 }
