@@ -89,9 +89,7 @@ final class ForceRecoveryCommand implements Runnable {
         runningNodes.addAll(view.statuses().keySet());
         for (int group : stuck) {
             List<Integer> holders = health.holdersOf(group);
-            List<Integer> voters =
-                    holders.stream().filter(health.votersOf(group)::contains).toList();
-            view.addressesOf(voters).forEach(address -> force(group, holders, address, survey));
+            view.addressesOf(health.nodesToForce(group)).forEach(address -> force(group, holders, address, survey));
         }
     }
 
@@ -112,7 +110,7 @@ final class ForceRecoveryCommand implements Runnable {
                 stuck.stream().filter(group -> !forced.contains(group)).toList();
         if (!unmoved.isEmpty()) {
             throw CommandFailure.refused(
-                    "no running replica of " + unmoved + " is waiting to recover; see `muster status`");
+                    "groups " + unmoved + " cannot be forced as things are; `muster status` says what they need");
         } else if (!stuck.isEmpty()) {
             System.out.println("Groups " + stuck + " do not serve yet; see `muster status`.");
         }

@@ -28,8 +28,13 @@ record Inbound(
         peers.heardFrom(peer);
         ByteReader in = new ByteReader(packet);
         clock.observePeer(in.varint());
+        boolean forgotten = housekeeper.hasForgotten(peer);
         while (in.hasMore()) {
-            dispatch(peer, peer, Topic.read(in), in);
+            Topic topic = Topic.read(in);
+            if (forgotten && topic != Topic.HOUSEKEEPING) {
+                return; // It may hold what a force undid. All that it needs is the map, which tells it to stop.
+            }
+            dispatch(peer, peer, topic, in);
         }
     }
 

@@ -90,6 +90,16 @@ public final class ClusterHealth {
         return List.copyOf(replicasOf(group).keySet());
     }
 
+    /**
+     * The running voters of a stuck group. There are none while the absent nodes that the map places it on could be a
+     * majority: an old copy may name other members, and those nodes would serve beside it when they came back.
+     */
+    public List<Integer> nodesToForce(int group) {
+        return absentMajority(group).isEmpty()
+                ? holdersOf(group).stream().filter(votersOf(group)::contains).toList()
+                : List.of();
+    }
+
     /** The replicas know of a split before the map does, and for good while the directory is stuck too. */
     public List<StuckGroup> stuckGroups() {
         return replicasByGroup.keySet().stream()
@@ -201,6 +211,7 @@ public final class ClusterHealth {
         List<Integer> voters = votersOf(group);
         Set<Integer> awaited = new TreeSet<>();
         voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
+        awaited.addAll(absentMajority(group));
         replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
         List<Integer> waitingFor = List.copyOf(awaited);
         List<Integer> lost = voters.stream()
@@ -211,8 +222,10 @@ public final class ClusterHealth {
         String force = "`muster force-recovery " + group
                 + " --accept-data-loss` goes on with what is left, and may lose acknowledged calls";
         String advice;
-        if (2 * answering <= voters.size()) {
+        if (2 * answering <= voters.size() || !absentMajority(group).isEmpty()) {
             advice = "Too few of its replicas are running. Start " + addresses(waitingFor) + ".";
+        } else if (replicas.values().stream().allMatch(replica -> replica.end() < 0)) {
+            advice = "No running node has a copy of it. " + whereToFindACopy(group);
         } else if (2 * lost.size() > voters.size()) {
             advice = addresses(lost) + " lost their data. Restore their disks if you can; otherwise " + force + ".";
         } else if (!waitingFor.isEmpty() && replicas.values().stream().anyMatch(ReplicaReport::recovering)) {
@@ -223,6 +236,24 @@ public final class ClusterHealth {
                     + " and the network between them.";
         }
         return new StuckGroup(group, waitingFor, advice);
+    }
+
+    private String whereToFindACopy(int group) {
+        return answers.values().stream()
+                .flatMap(List::stream)
+                .filter(replica -> replica.group() < group && group < replica.end())
+                .map(ReplicaReport::group)
+                .max(Comparator.naturalOrder())
+                .map(parent -> "A copy of group " + parent + " is from before they split, so see to that group first.")
+                .orElse("Bring back a node or a disk that held it, or restore a backup into a new cluster.");
+    }
+
+    private List<Integer> absentMajority(int group) {
+        Group planned = map.groupOwning(group);
+        List<Integer> absent = planned.nodes().stream()
+                .filter(node -> !answers.containsKey(node))
+                .toList();
+        return 2 * absent.size() > planned.target().size() ? absent : List.of();
     }
 
     private NavigableMap<Integer, ReplicaReport> replicasOf(int group) {

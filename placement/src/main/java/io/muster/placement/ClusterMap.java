@@ -24,6 +24,7 @@ public final class ClusterMap {
 
     private static final int FORMAT = 1;
     private static final int FOUNDING_GROUPS_PER_NODE = 4;
+    private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
 
     /**
      * What is not an entry.
@@ -132,7 +133,12 @@ public final class ClusterMap {
     /** Whether the node was a member once and has been removed. */
     public boolean hasRemoved(int node) {
         Member member = member(node);
-        return member == null ? node < header.nextNodeId() : member.state() == Member.State.REMOVED;
+        return member == null ? hasForgotten(node) : member.state() == Member.State.REMOVED;
+    }
+
+    /** Whether the node was removed long ago, or joined in a history that a force has undone. */
+    public boolean hasForgotten(int node) {
+        return node < header.nextNodeId() && member(node) == null;
     }
 
     /** Where the node listens, or null if it is unknown or was removed long ago. */
@@ -263,10 +269,14 @@ public final class ClusterMap {
         return since == 0 ? decode(changes) : withEntries(newer, in);
     }
 
-    /** The same map at a far later version, so that it replaces whole any map of a history that a force has undone. */
+    /**
+     * The same map at a far later version, so that it replaces whole any map of a history that a force has undone.
+     * Nodes that joined in such a history count as removed, and their ids are not used again.
+     */
     ClusterMap renewedAt(long version) {
+        int nextNodeId = header.nextNodeId() + IDS_SKIPPED_AT_RENEWAL;
         return with(
-                new Header(clusterId(), version, version, version, version, header.nextNodeId(), header.planned()),
+                new Header(clusterId(), version, version, version, version, nextNodeId, header.planned()),
                 List.of(),
                 groups.stream().map(group -> group.replanned(version)).toList());
     }

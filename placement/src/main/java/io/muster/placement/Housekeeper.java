@@ -84,6 +84,10 @@ public final class Housekeeper {
         return removed;
     }
 
+    public boolean hasForgotten(int peer) {
+        return gossip.map().hasForgotten(peer);
+    }
+
     private void receive(int peer, Message message) {
         switch (message) {
             case Message.Pulse(long version) -> gossip.onPulse(peer, version);
@@ -111,7 +115,7 @@ public final class Housekeeper {
         Member listed = gossip.map().member(node.id());
         if (gossip.map().hasRemoved(node.id())) {
             removedAt = Math.min(removedAt, now);
-            removed = replicas.isEmpty() || now - removedAt >= LINGER_MILLIS;
+            removed = listed == null || replicas.isEmpty() || now - removedAt >= LINGER_MILLIS;
         } else if (listed != null && now >= nextAnnouncementMillis) {
             Member actual = self.as(listed.id(), listed.state(), listed.changedAt());
             if (!listed.isLive() || !actual.equals(listed)) {

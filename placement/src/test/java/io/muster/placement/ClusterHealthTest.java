@@ -2,8 +2,11 @@ package io.muster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterHealthTest {
@@ -73,6 +76,40 @@ class ClusterHealthTest {
 
         assertThat(ClusterHealth.of(map, Map.of(0, replicas, 1, replicas)).stuckGroups())
                 .anyMatch(stuck -> stuck.group() == child.id() && stuck.advice().contains("force-recovery"));
+    }
+
+    @Test
+    void d5_anOldCopyIsNotForcedWhileTheNodesThatTheGroupMovedToAreAbsent() {
+        ClusterMap wide = Layouts.founded(6, 0);
+        Group moved = wide.groupOwning(0);
+        List<Integer> former = IntStream.range(0, 6)
+                .boxed()
+                .filter(Predicate.not(moved.target()::contains))
+                .toList();
+        List<ReplicaReport> old =
+                List.of(report(Group.founded(0, moved.end(), former, 1), -1, former.subList(2, 3), false));
+        Map<Integer, List<ReplicaReport>> answers = new HashMap<>(Map.of(former.get(0), old, former.get(1), old));
+        answers.put(moved.target().get(0), List.of());
+
+        ClusterHealth health = ClusterHealth.of(wide, answers);
+        assertThat(health.nodesToForce(0)).isEmpty();
+        assertThat(health.stuckGroups().getFirst().waitingFor())
+                .containsAll(moved.target().subList(1, 3));
+        assertThat(health.stuckGroups().getFirst().advice()).startsWith("Too few");
+
+        answers.put(moved.target().get(1), List.of());
+        assertThat(ClusterHealth.of(wide, answers).nodesToForce(0)).isEqualTo(former.subList(0, 2));
+    }
+
+    @Test
+    void d5_aGroupWithNoCopyIsToldWhereToFindOne() {
+        int child = map.groupOwning(0).end();
+        Group unsplit = Group.founded(0, map.groupOwning(child).end(), List.of(0, 1, 2), 1);
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, List.of(report(unsplit, -1, List.of(2), false)), 1, List.of()));
+
+        assertThat(health.stuckGroups().get(1).advice()).contains("copy of group 0");
+        assertThat(health.stuckGroups().get(2).advice()).contains("restore a backup");
     }
 
     private List<ReplicaReport> serving() {
