@@ -125,7 +125,7 @@ is in the sender's log, and it takes the snapshot.
 
 ## A force that goes back past a split
 
-We had noted, from reading, that a force can undo a split, and took it for a stray replica. `ForcedSplitTest` showed far more: with A
+We had noted, from reading, that a force can undo a split, and took it for a stray replica. `RandomForcedSplitTest` showed far more: with A
 gone, B wiped and C on a disk from before the cluster grew, 247 of 300 runs failed. The forced parent took its child's range back, so
 two groups answered for the same objects. Or it split again, and the new child began at the same position as the old one with another state.
 Calls made after the force were lost, and nodes stopped on broken invariants.

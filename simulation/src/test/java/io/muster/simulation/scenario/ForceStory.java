@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Time.MINUTE;
 import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.placement.ReplicaReport;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.model.Request;
@@ -25,7 +26,8 @@ abstract class ForceStory extends Story {
     final MemoryDisk.Copy oldDiskOfB;
     final MemoryDisk.Copy oldDiskOfC;
 
-    ForceStory() {
+    ForceStory(long seed) {
+        super(seed);
         addToEach();
         oldDiskOfB = b.drive().disk().copy();
         oldDiskOfC = c.drive().disk().copy();
@@ -39,8 +41,12 @@ abstract class ForceStory extends Story {
     }
 
     void addToEach() {
-        COUNTERS.forEach(counter -> call(Request.of("counter", counter, "add", 1)));
+        COUNTERS.forEach(this::addTo);
         world.runFor(2 * SECOND);
+    }
+
+    void addTo(String counter) {
+        assertThat(call(Request.of("counter", counter, "add", 1)).isOk()).isTrue();
     }
 
     long read(String counter) {
@@ -74,14 +80,35 @@ abstract class ForceStory extends Story {
     /** As the command does with --all. */
     void forceAll() {
         for (int survey = 0; survey < 10; survey++) {
-            cluster.health().stuckGroups().forEach(stuck -> force(stuck.group()));
-            world.runFor(500 * MILLISECOND);
+            forceStuckGroups();
+            runWithOneOwnerOfEachSlot(500 * MILLISECOND);
         }
+    }
+
+    void forceStuckGroups() {
+        cluster.health().stuckGroups().forEach(stuck -> force(stuck.group()));
     }
 
     void force(int group) {
         cluster.health().holdersOf(group).stream()
                 .filter(cluster.health().votersOf(group)::contains)
                 .forEach(node -> resultOf(cluster.operator().forceRecovery(cluster.machineOf(node), group)));
+    }
+
+    void runWithOneOwnerOfEachSlot(long duration) {
+        assertThat(world.pollUntil(this::hasTwoOwnersOfASlot, 5 * MILLISECOND, duration))
+                .as(() -> "a slot has two owners\n" + describeReplicas())
+                .isFalse();
+    }
+
+    /** A primary that has applied nothing of its own may still be about to apply a split. */
+    private boolean hasTwoOwnersOfASlot() {
+        List<ReplicaReport> serving = cluster.members().stream()
+                .flatMap(machine -> machine.replicas().stream()
+                        .filter(replica -> replica.primary() == machine.id() && replica.calls() > 0))
+                .toList();
+        return serving.stream()
+                .anyMatch(one ->
+                        serving.stream().anyMatch(other -> other.group() > one.group() && other.group() < one.end()));
     }
 }

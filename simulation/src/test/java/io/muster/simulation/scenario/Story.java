@@ -19,6 +19,7 @@ import io.muster.simulation.model.Result;
 import io.muster.state.Slots;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,14 +38,24 @@ abstract class Story {
     static final Request ADD = Request.of("counter", TAG + "trees", "add", 1);
     static final Request GET = Request.of("counter", TAG + "trees", "get");
 
-    final World world = new World(1, System.getProperty("trace") == null ? null : System.out::println);
-    final Cluster cluster = new Cluster(world, setup());
-    final PeerNetwork network = cluster.network();
-    final Machine a = cluster.machineOf(0);
-    final Machine b = cluster.machineOf(1);
-    final Machine c = cluster.machineOf(2);
+    final World world;
+    final Cluster cluster;
+    final PeerNetwork network;
+    final Machine a;
+    final Machine b;
+    final Machine c;
 
     Story() {
+        this(1);
+    }
+
+    Story(long seed) {
+        world = new World(seed, System.getProperty("trace") == null ? null : System.out::println);
+        cluster = new Cluster(world, setup());
+        network = cluster.network();
+        a = cluster.machineOf(0);
+        b = cluster.machineOf(1);
+        c = cluster.machineOf(2);
         untilHealthy();
     }
 
@@ -136,7 +147,16 @@ abstract class Story {
 
     void untilHealthy() {
         world.pollUntil(() -> cluster.health().isHealthy(), 50 * MILLISECOND, 2 * MINUTE);
-        assertThat(cluster.health().problems()).isEmpty();
+        assertThat(cluster.health().problems()).as(this::describeReplicas).isEmpty();
+    }
+
+    String describeReplicas() {
+        return Stream.concat(
+                        cluster.newestMap().groups().stream(),
+                        cluster.members().stream()
+                                .flatMap(machine -> machine.replicas().stream().map(one -> machine + " " + one)))
+                .map(String::valueOf)
+                .collect(Collectors.joining("\n"));
     }
 
     /** Runs to the end of the event in which the machine next reaches the moment. */
