@@ -6,6 +6,7 @@ import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork;
 import io.muster.state.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
@@ -123,5 +124,75 @@ class ForcedSplitStoriesTest extends ForceStory {
         within(MINUTE, cluster.operator()::isIdle);
 
         assertThat(replacement.id()).isGreaterThan(d.id());
+    }
+
+    /** A new primary's heartbeats name no position until it has an answer. */
+    @Test
+    void d5_aForcedStandInOutlastsALateAcknowledgement() {
+        grow(1).forEach(Machine::cutPower);
+        strike();
+        force(GROUP);
+        world.runFor(SECOND);
+        int child = groupOfObjects();
+        force(child);
+        world.runUntil(() -> leads(b, child) || leads(c, child), MINUTE);
+        Machine backup = leads(b, child) ? c : b;
+        PeerNetwork.Cut cut = network.hold(packet -> packet.from().equals(backup));
+        world.runFor(60 * MILLISECOND);
+        cut.heal();
+
+        assertThat(read(TAG)).isEqualTo(1);
+    }
+
+    @Test
+    void d5_anUndoneChildThatIsForcedFirstGivesWay() {
+        undoSplits(1);
+        List.of(b, c).forEach(Machine::cutPower);
+        List.of(a, c).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+        int child = a.replicas().get(1).group();
+        for (int survey = 0; survey < 4; survey++) {
+            force(child);
+            world.runFor(500 * MILLISECOND);
+        }
+        for (int survey = 0; survey < 10; survey++) {
+            forceStuckGroups();
+            world.runFor(500 * MILLISECOND);
+        }
+
+        assertThat(COUNTERS.stream().map(this::read)).as("C held them all").containsOnly(2L);
+    }
+
+    /** The owner's primary is soon on A, and never hears from a replica on its own node. */
+    @Test
+    void d5_anUndoneGrandchildDoesNotLingerUntilItIsForced() {
+        undoSplits(5);
+        a.start();
+        world.runFor(20 * SECOND);
+        forceAll();
+        addToEach();
+        grow(1);
+
+        assertThat(COUNTERS.stream().map(this::read)).containsOnly(3L);
+    }
+
+    /** Only A and a newcomer, which are left off, know of the splits. Every counter then holds 2. */
+    private void undoSplits(int splits) {
+        cluster.operator().join();
+        within(MINUTE, () -> a.replicas().size() > 1 + splits);
+        world.runFor(50 * MILLISECOND);
+        cluster.members().forEach(Machine::cutPower);
+        b.drive().disk().restore(oldDiskOfB);
+        c.drive().disk().restore(oldDiskOfC);
+        List.of(b, c).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+        List.of(GROUP, Slots.DIRECTORY).forEach(this::force);
+        addToEach();
+    }
+
+    private static boolean leads(Machine machine, int group) {
+        return machine.replica(group)
+                .filter(replica -> replica.primary() == machine.id())
+                .isPresent();
     }
 }
