@@ -110,7 +110,7 @@ final class Follower {
      */
     private long durableMatch() {
         long commit = state.commit();
-        boolean neverForced = Eras.of(state.term()) == 0;
+        boolean neverForced = Eras.of(state.term()) == 0 && !state.log.base().isStandIn();
         return Math.min(
                 state.durableIndex(), Math.max(matchedIndex, neverForced ? commit : Math.min(commit, leaderCommit)));
     }

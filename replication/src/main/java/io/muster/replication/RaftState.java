@@ -173,7 +173,7 @@ final class RaftState {
     private boolean contradictsCommitted(long theirTerm, Position previous, List<Entry> entries) {
         Position committed = log.positionAt(commit);
         if (committed.isStandIn()) {
-            return !previous.equals(committed);
+            return !previous.equals(committed) && !previous.equals(Position.NOTHING);
         } else if (Eras.of(theirTerm) <= Eras.of(committed)) {
             return false;
         }
