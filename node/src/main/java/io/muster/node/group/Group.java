@@ -271,9 +271,10 @@ public final class Group {
         return slot > id && slot < end() && membership.learners().isEmpty();
     }
 
-    /** Whether this replica has gone on after a force with a slot that it had split off by that term. */
+    /** Whether this replica has gone on after a force with a slot whose other owner is in a term of another era. */
     boolean hasTakenBack(int slot, long term) {
-        return slot < end() && Eras.of(replica.log().termAt(appliedIndex)) > Eras.of(term);
+        long era = slot < end() ? Eras.of(replica.log().termAt(appliedIndex)) : 0;
+        return era > 0 && era != Eras.of(term); // A later one may only mean that the undone child was forced.
     }
 
     /** Tells those who send calls here to look elsewhere. */

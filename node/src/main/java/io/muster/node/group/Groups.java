@@ -11,6 +11,7 @@ import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
 import io.muster.replication.Position;
+import io.muster.replication.Replica;
 import io.muster.state.GroupState;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -165,6 +166,9 @@ public final class Groups {
         long logBytes = 0;
         for (Group group : all()) {
             group.tick();
+            if (group.replica.isRecovering()) { // An undone child says nothing to its own node.
+                replaceIfUndone(group.id, group.replica.term(), true);
+            }
             if (group.hasBecomeSound()) {
                 intact.add(group.id, group.state().end());
             }
@@ -334,11 +338,8 @@ public final class Groups {
 
     /** Makes an empty replica if the sender counts this node as a member, later than any removal. */
     private @Nullable Group greetStranger(int from, int id, Message message) {
-        for (Group lower : inOrder.headMap(id).values()) {
-            if (lower.hasTakenBack(id, message.term())) {
-                lower.split(id); // The sender would be a second owner. A child of this era replaces it.
-                return null;
-            }
+        if (replaceIfUndone(id, message.term(), message instanceof Message.Inquiry)) {
+            return null;
         }
         long memberAtVersion = switch (message) {
             case Message.Append append -> append.membershipVersion();
@@ -365,6 +366,22 @@ public final class Groups {
                     new Message.Testimony(0, inquiry.life(), Position.NOTHING, true, proof, proof));
         }
         return null;
+    }
+
+    /** Returns whether the group would be a second owner. If so, a child of the first owner's era replaces it. */
+    private boolean replaceIfUndone(int id, long term, boolean tellPrimary) {
+        for (Group lower : inOrder.headMap(id).values()) {
+            if (lower.hasTakenBack(id, term)) {
+                int primary = lower.replica.leaderId();
+                if (primary == services.self()) {
+                    lower.split(id);
+                } else if (primary != Replica.NOBODY && tellPrimary) { // It may be no member of the undone child.
+                    GroupHost.send(services.peers(), primary, id, new Message.Inquiry(term, 0, 0, false));
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     private void retire(Group group) {
