@@ -147,7 +147,7 @@ So the choice is made once, by the first entry of the new era:
 One seed in 200 then stayed unhealthy. The forced directory had used version numbers again, and A's map, which takes only changes, had become
 a mixture of two histories. A forced directory now renews its map at a version as large as its era, which replaces every map whole.
 
-That first cure (997f09f) passed 1,800 runs, and its test was weak. A review and a trial on real processes broke it in these ways:
+That first cure (997f09f) passed 1,800 runs, and its test was weak. Two reviews and a trial on real processes broke it in these ways:
 
 | What happened | Cure |
 |---|---|
@@ -155,6 +155,8 @@ That first cure (997f09f) passed 1,800 runs, and its test was weak. A review and
 | A removal marker from before the force deleted every replica of a forced group. | A marker binds only within its era. |
 | A second force gave a range to a child that the first had undone. | A stand-in takes the era of its copy. |
 | A join that had waited got a running node's id, as the directory's primary renewed the map a moment later. | The renewal is the era's first entry. |
+| A stand-in took a heartbeat, which names no position, for another log, and discarded what it had acknowledged. | It waits for a position. |
+| An undone child won if it was forced first, and lingered if the owner's primary never heard from it. | Any other era counts as undone. Backups pass the word on, and a node looks at its own replicas. |
 | Newcomers that no running node knew of came back, heard of the era, elected one of their own in a later one, and won. | The renewed map counts them as removed, and their packets are ignored. A group whose known nodes are mostly absent is not forced. |
 
 ## Still open
@@ -164,4 +166,5 @@ That first cure (997f09f) passed 1,800 runs, and its test was weak. A review and
 - Forgotten nodes that make a majority serve their old data until they hear from a member. Nothing else can tell them not to. A returning member
   that hears from them before it gets the renewed map could still carry their history in.
 - The same holds for a group that had moved among known nodes, if no running node heard of the move.
-- A node deletes its old copy of a group that runs elsewhere, though that copy may be the last of a range split off since.
+- From reading only: if no running member of an undone child still holds the group that owns its slots, nothing replaces that child.
+- A node deletes its old copy of a group that has a newer one elsewhere, though that copy may be the last of a range split off since.

@@ -8,7 +8,6 @@ import io.muster.node.relay.Envelopes;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
-import io.muster.replication.Eras;
 import io.muster.replication.Force;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
@@ -269,12 +268,6 @@ public final class Group {
 
     boolean canSplitAt(int slot, Membership membership) {
         return slot > id && slot < end() && membership.learners().isEmpty();
-    }
-
-    /** Whether this replica has gone on after a force with a slot whose other owner is in a term of another era. */
-    boolean hasTakenBack(int slot, long term) {
-        long era = slot < end() ? Eras.of(replica.log().termAt(appliedIndex)) : 0;
-        return era > 0 && era != Eras.of(term); // A later one may only mean that the undone child was forced.
     }
 
     /** Tells those who send calls here to look elsewhere. */

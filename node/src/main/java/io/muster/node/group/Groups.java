@@ -11,7 +11,6 @@ import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
 import io.muster.replication.Position;
-import io.muster.replication.Replica;
 import io.muster.state.GroupState;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -45,6 +44,7 @@ public final class Groups {
 
     private final Services services;
     private final IntactSlots intact;
+    private final UndoneChildren undone;
     private final LazyState.Worker backupWorker;
     private final NavigableMap<Integer, Group> inOrder = new TreeMap<>();
     private final Int2ObjectMap<Group> byId = new Int2ObjectOpenHashMap<>();
@@ -58,6 +58,7 @@ public final class Groups {
     public Groups(Services services) {
         this.services = services;
         intact = new IntactSlots(services.store());
+        undone = new UndoneChildren(services, inOrder);
         backupWorker = new LazyState.Worker(
                 services.backupThread(), new CallRuns(), services.settings().deferredEntryBytes());
         snapshots = new Snapshots(services, this);
@@ -167,7 +168,7 @@ public final class Groups {
         for (Group group : all()) {
             group.tick();
             if (group.replica.isRecovering()) { // An undone child says nothing to its own node.
-                replaceIfUndone(group.id, group.replica.term(), true);
+                undone.replaceIfUndone(group.id, group.replica.term(), true);
             }
             if (group.hasBecomeSound()) {
                 intact.add(group.id, group.state().end());
@@ -276,9 +277,10 @@ public final class Groups {
             discard(id, early.replica.term(), "a force has left a newer copy of its range here");
             early = find(id);
         }
-        if (removed.containsKey(id) || (early != null && early.hasState())) {
+        if (proofOfRemoval(id, birth.position().term()) != null || (early != null && early.hasState())) {
             return;
         }
+        removed.remove(id);
         HardState hardState = early == null || unborn.contains(id)
                 ? parent.replica.childState(parent.appliedIndex(), early == null ? 0 : early.replica.term())
                 : early.replica.hardState();
@@ -338,7 +340,7 @@ public final class Groups {
 
     /** Makes an empty replica if the sender counts this node as a member, later than any removal. */
     private @Nullable Group greetStranger(int from, int id, Message message) {
-        if (replaceIfUndone(id, message.term(), message instanceof Message.Inquiry)) {
+        if (undone.replaceIfUndone(id, message.term(), message instanceof Message.Inquiry)) {
             return null;
         }
         long memberAtVersion = switch (message) {
@@ -346,19 +348,16 @@ public final class Groups {
             case Message.Inquiry inquiry when inquiry.asVoter() -> inquiry.membershipVersion();
             default -> 0;
         };
-        GroupRecord marker = removed.get(id);
-        // A force may have undone the removal.
-        boolean binding = marker != null && Eras.of(marker.hardState().term()) >= Eras.of(message.term());
-        Membership proof = marker != null && binding ? marker.membership() : Membership.UNKNOWN;
-        if (memberAtVersion > proof.version()) {
+        Membership proof = proofOfRemoval(id, message.term());
+        if (memberAtVersion > (proof == null ? 0 : proof.version())) {
+            GroupRecord marker = removed.remove(id);
             if (marker != null) {
-                removed.remove(id);
                 return addEmpty(id, marker.hardState());
             }
             unborn.add(id);
             return addEmpty(id, intact.contains(id) ? HardState.unfilled() : HardState.empty(0));
         }
-        if (binding && message instanceof Message.Inquiry inquiry) {
+        if (proof != null && message instanceof Message.Inquiry inquiry) {
             GroupHost.send(
                     services.peers(),
                     from,
@@ -368,20 +367,10 @@ public final class Groups {
         return null;
     }
 
-    /** Returns whether the group would be a second owner. If so, a child of the first owner's era replaces it. */
-    private boolean replaceIfUndone(int id, long term, boolean tellPrimary) {
-        for (Group lower : inOrder.headMap(id).values()) {
-            if (lower.hasTakenBack(id, term)) {
-                int primary = lower.replica.leaderId();
-                if (primary == services.self()) {
-                    lower.split(id);
-                } else if (primary != Replica.NOBODY && tellPrimary) { // It may be no member of the undone child.
-                    GroupHost.send(services.peers(), primary, id, new Message.Inquiry(term, 0, 0, false));
-                }
-                return true;
-            }
-        }
-        return false;
+    /** Null if this node's replica was not removed, or a force before that term may have undone it. */
+    private @Nullable Membership proofOfRemoval(int id, long term) {
+        GroupRecord marker = removed.get(id);
+        return marker == null || Eras.of(marker.hardState().term()) < Eras.of(term) ? null : marker.membership();
     }
 
     private void retire(Group group) {
