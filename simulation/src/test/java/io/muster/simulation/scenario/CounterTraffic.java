@@ -29,6 +29,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -44,6 +45,7 @@ final class CounterTraffic {
     private final long step;
     private final List<Counter> counters;
     private final Map<Machine, SimulatedClient> clients = new LinkedHashMap<>();
+    private final List<Machine> unknown;
     private boolean adding = true;
 
     /** The step is above every value so far, so that of two histories the later has the greater values. */
@@ -51,6 +53,9 @@ final class CounterTraffic {
         this.story = story;
         this.step = step;
         dice = story.world.newDice();
+        unknown = story.cluster.members().stream()
+                .filter(Predicate.not(story::isKnownToARunningNode))
+                .toList();
         counters = ForceStory.COUNTERS.stream()
                 .map(name -> new Counter(name, requireNonNull(greatest.get(name))))
                 .toList();
@@ -149,8 +154,9 @@ final class CounterTraffic {
                 .toList();
     }
 
+    /** A node that the force forgets must stop, so its client may go elsewhere for its answers. */
     private SimulatedClient clientOf(Machine node) {
-        return clients.computeIfAbsent(node, story::clientOnlyOf);
+        return clients.computeIfAbsent(node, unknown.contains(node) ? story::clientOf : story::clientOnlyOf);
     }
 
     /** Looks into the replicas, since a stuck one answers no call. It is 0 if none has the counter's slot. */

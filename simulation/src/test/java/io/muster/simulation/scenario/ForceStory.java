@@ -95,6 +95,12 @@ abstract class ForceStory extends Story {
                 .forEach(node -> resultOf(cluster.operator().forceRecovery(cluster.machineOf(node), group)));
     }
 
+    boolean isKnownToARunningNode(Machine machine) {
+        return cluster.members().stream()
+                .map(Machine::running)
+                .anyMatch(running -> running != null && running.node().map().member(machine.id()) != null);
+    }
+
     void runWithOneOwnerOfEachSlot(long duration) {
         assertThat(world.pollUntil(this::hasTwoOwnersOfASlot, 5 * MILLISECOND, duration))
                 .as(() -> "a slot has two owners\n" + describeReplicas())

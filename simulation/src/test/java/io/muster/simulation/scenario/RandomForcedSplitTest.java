@@ -192,10 +192,7 @@ class RandomForcedSplitTest extends ForceStory {
 
     /** If not, a newcomer could get the id of an absent node. */
     private boolean isEveryNodeKnown() {
-        int last = cluster.members().getLast().id();
-        return running().stream()
-                .anyMatch(machine ->
-                        requireNonNull(machine.running()).node().map().member(last) != null);
+        return isKnownToARunningNode(cluster.members().getLast());
     }
 
     private void joinIf(boolean now) {
