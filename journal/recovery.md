@@ -157,6 +157,7 @@ That first cure (997f09f) passed 1,800 runs, and its test was weak. Two reviews 
 | A join that had waited got a running node's id, as the directory's primary renewed the map a moment later. | The renewal is the era's first entry. |
 | A stand-in took a heartbeat, which names no position, for another log, and discarded what it had acknowledged. | It waits for a position. |
 | An undone child won if it was forced first, and lingered if the owner's primary never heard from it. | Any other era counts as undone. Backups pass the word on, and a node looks at its own replicas. |
+| A returning node kept sending calls to groups that no longer existed. | A router forgets them when a forced group reports a range that covers them. |
 | Newcomers that no running node knew of came back, heard of the era, elected one of their own in a later one, and won. | The renewed map counts them as removed, and their packets are ignored. A group whose known nodes are mostly absent is not forced. |
 
 ## Still open

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomForcedSplitTest extends ForceStory {
     private static final long STEP = 100;
     private static final long SECOND_STEP = 1_000_000;
+    private static final long SEED_WITH_ROUTES_TO_UNDONE_GROUPS = 187;
 
     private final Dice dice = world.newDice();
     private final Map<Machine, List<MemoryDisk.Copy>> oldDisks = new HashMap<>();
@@ -42,8 +43,9 @@ class RandomForcedSplitTest extends ForceStory {
     }
 
     static LongStream seeds() {
-        return LongStream.iterate(Long.getLong("firstSeed", 1), seed -> seed + 1)
+        LongStream chosen = LongStream.iterate(Long.getLong("firstSeed", 1), seed -> seed + 1)
                 .limit(Long.getLong("seeds", 4));
+        return LongStream.concat(chosen, LongStream.of(SEED_WITH_ROUTES_TO_UNDONE_GROUPS));
     }
 
     @Override
