@@ -164,8 +164,10 @@ That first cure (997f09f) passed 1,800 runs, and its test was weak. Two reviews 
 
 - If the second of two such forces has the earlier clock, the first history may win. The calls since the second force are then gone. The
   replicas log what they discard. The group may stop until it is forced again, but with a brief cut between two replicas it went on in 20 seeds of 20.
-- Forgotten nodes that make a majority serve their old data until they hear from a member. Nothing else can tell them not to. A returning member
-  that hears from them before it gets the renewed map could still carry their history in.
+- Forgotten nodes that make a majority serve their old data until they hear from a member. To them it is an ordinary partition, so nothing
+  can tell them not to. With the forced nodes paused for 8 s as the others came back, 25 values were handed out twice among 378,660 recorded calls.
+  In all seven such runs the forgotten nodes then stopped, and no write made through the forced nodes was lost. By reading, a returning member that hears
+  from them before it gets the renewed map could still carry their history in.
 - The same holds for a group that had moved among known nodes, if no running node heard of the move.
 - From reading only: if no running member of an undone child still holds the group that owns its slots, nothing replaces that child.
 - A node deletes its old copy of a group that has a newer one elsewhere, though that copy may be the last of a range split off since.

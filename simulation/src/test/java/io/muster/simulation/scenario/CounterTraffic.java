@@ -223,7 +223,7 @@ final class CounterTraffic {
         Counter(String name, long most) {
             this.name = name;
             this.most = most;
-            least = newestHeld(name);
+            least = Math.max(1, newestHeld(name));
             heldByItsGroup = isHeldByItsGroup(name);
         }
 

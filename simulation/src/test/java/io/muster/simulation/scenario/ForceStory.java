@@ -77,7 +77,7 @@ abstract class ForceStory extends Story {
         world.runFor(3 * SECOND);
     }
 
-    /** As the command does with --all. */
+    /** As the command does with --all, but also where it would hold back for an absent majority. */
     void forceAll() {
         for (int survey = 0; survey < 10; survey++) {
             forceStuckGroups();

@@ -44,7 +44,7 @@ class RandomForcedSplitTest extends ForceStory {
 
     static LongStream seeds() {
         LongStream chosen = LongStream.iterate(Long.getLong("firstSeed", 1), seed -> seed + 1)
-                .limit(Long.getLong("seeds", 4));
+                .limit(Long.getLong("seeds", 20));
         return LongStream.concat(chosen, LongStream.of(SEED_WITH_ROUTES_TO_UNDONE_GROUPS));
     }
 
