@@ -23,8 +23,8 @@ abstract class ForceStory extends Story {
             .mapToObj(part -> tagIn(part * Slots.COUNT / PARTS, (part + 1) * Slots.COUNT / PARTS))
             .toList();
 
-    final MemoryDisk.Copy oldDiskOfB;
-    final MemoryDisk.Copy oldDiskOfC;
+    private final MemoryDisk.Copy oldDiskOfB;
+    private final MemoryDisk.Copy oldDiskOfC;
 
     ForceStory(long seed) {
         super(seed);
@@ -73,6 +73,13 @@ abstract class ForceStory extends Story {
         b.drive().disk().wipe();
         c.drive().disk().restore(oldDiskOfC);
         world.runFor(SECOND);
+        List.of(b, c).forEach(Machine::start);
+        world.runFor(3 * SECOND);
+    }
+
+    void startBAndCOnOldDisks() {
+        b.drive().disk().restore(oldDiskOfB);
+        c.drive().disk().restore(oldDiskOfC);
         List.of(b, c).forEach(Machine::start);
         world.runFor(3 * SECOND);
     }

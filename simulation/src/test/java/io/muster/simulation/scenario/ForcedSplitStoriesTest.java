@@ -94,16 +94,7 @@ class ForcedSplitStoriesTest extends ForceStory {
 
     @Test
     void d5_aSecondForceKeepsWhatWasWrittenToARangeThatTheFirstTookBack() {
-        cluster.operator().join();
-        within(MINUTE, () -> a.replicas().size() > 2);
-        world.runFor(50 * MILLISECOND);
-        cluster.members().forEach(Machine::cutPower);
-        b.drive().disk().restore(oldDiskOfB);
-        c.drive().disk().restore(oldDiskOfC);
-        List.of(b, c).forEach(Machine::start);
-        world.runFor(3 * SECOND);
-        List.of(GROUP, Slots.DIRECTORY).forEach(this::force);
-        addToEach();
+        undoSplits(1);
         assertThat(COUNTERS.stream().map(this::read)).containsOnly(2L);
 
         List.of(b, c).forEach(Machine::cutPower);
@@ -182,10 +173,7 @@ class ForcedSplitStoriesTest extends ForceStory {
         within(MINUTE, () -> a.replicas().size() > 1 + splits);
         world.runFor(50 * MILLISECOND);
         cluster.members().forEach(Machine::cutPower);
-        b.drive().disk().restore(oldDiskOfB);
-        c.drive().disk().restore(oldDiskOfC);
-        List.of(b, c).forEach(Machine::start);
-        world.runFor(3 * SECOND);
+        startBAndCOnOldDisks();
         List.of(GROUP, Slots.DIRECTORY).forEach(this::force);
         addToEach();
     }

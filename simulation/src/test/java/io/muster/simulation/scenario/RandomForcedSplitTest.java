@@ -83,10 +83,7 @@ class RandomForcedSplitTest extends ForceStory {
 
         cluster.members().forEach(Machine::cutPower);
         world.runFor(SECOND);
-        b.drive().disk().restore(oldDiskOfB);
-        c.drive().disk().restore(oldDiskOfC);
-        List.of(b, c).forEach(Machine::start);
-        world.runFor(3 * SECOND);
+        startBAndCOnOldDisks();
         CounterTraffic traffic = startTraffic();
         List.of(GROUP, Slots.DIRECTORY).forEach(this::force);
         traffic.assertEveryCounterIsServed();
