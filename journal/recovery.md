@@ -125,7 +125,7 @@ is in the sender's log, and it takes the snapshot.
 
 ## A force that goes back past a split
 
-We had noted, from reading, that a force can undo a split, and took it for a stray replica. `RandomForcedSplitTest` showed far more: with A
+We had noted, from reading, that a force can undo a split, and took it for a stray replica. The first form of `RandomForcedSplitTest` showed far more: with A
 gone, B wiped and C on a disk from before the cluster grew, 247 of 300 runs failed. The forced parent took its child's range back, so
 two groups answered for the same objects. Or it split again, and the new child began at the same position as the old one with another state.
 Calls made after the force were lost, and nodes stopped on broken invariants.
@@ -170,4 +170,6 @@ That first cure (997f09f) passed 1,800 runs, and its test was weak. Two reviews 
   from them before it gets the renewed map could still carry their history in.
 - The same holds for a group that had moved among known nodes, if no running node heard of the move.
 - From reading only: if no running member of an undone child still holds the group that owns its slots, nothing replaces that child.
+- From reading only: a force may commit a split that the lost history had overwritten and made again later. The two children are then born at
+  one position with different states. If the absent one returns before the other is forced, replicas could differ until a digest shows it.
 - A node deletes its old copy of a group that has a newer one elsewhere, though that copy may be the last of a range split off since.
