@@ -23,9 +23,9 @@
     <module>placement</module>
     <module>node</module>
     <module>server</module>
-    <module>simulation</module>
-    <module>faults</module>
-    <module>bench</module>
+    <module>testing/simulation</module>
+    <module>testing/faults</module>
+    <module>testing/bench</module>
     <module>examples/random-forest</module>
     <module>examples/best-split</module>
     <module>cli</module>

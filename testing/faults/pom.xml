@@ -5,6 +5,7 @@
     <groupId>io.muster</groupId>
     <artifactId>muster-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>muster-faults</artifactId>
   <description>Records what clients of a real cluster send and get back, and checks it against the promises.</description>

@@ -5,6 +5,7 @@
     <groupId>io.muster</groupId>
     <artifactId>muster-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>muster-bench</artifactId>
   <description>Workloads that check every answer.</description>

@@ -5,6 +5,7 @@
     <groupId>io.muster</groupId>
     <artifactId>muster-parent</artifactId>
     <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>muster-simulation</artifactId>
   <description>The deterministic simulator.</description>
