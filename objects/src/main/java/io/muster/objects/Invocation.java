@@ -14,6 +14,11 @@ public interface Invocation extends Context {
         return false;
     }
 
+    /** The same for an entry of version 1 or 2. It must also reserve the room that it did then. */
+    default boolean isBeforeVersion3() {
+        return isVersion1();
+    }
+
     /** Answers with a result as {@link Values#result} makes it. Calls given the same array share it. */
     void complete(byte[] result);
 

@@ -246,6 +246,11 @@ final class ObjectHost implements Invocation {
     }
 
     @Override
+    public boolean isBeforeVersion3() {
+        return account.isBeforeVersion3();
+    }
+
+    @Override
     public void grew(long bytes) {
         budget.spend(bytes);
     }

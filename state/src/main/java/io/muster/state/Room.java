@@ -11,13 +11,22 @@ import io.muster.protocol.ByteWriter;
  * @param ceiling how far the group's count of charged bytes may rise; a call that would pass it is put off
  * @param forData the most that a call may add to objects; at 0 or below, the node is full
  * @param forRecords the same for records and results, which may also use a reserve
+ * @param version2 whether it was read from an entry of version 2, whose calls must do what they did then
  */
-public record Room(long ceiling, long forData, long forRecords, boolean diskLow) {
+public record Room(long ceiling, long forData, long forRecords, boolean diskLow, boolean version2) {
     /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
     static final int SLIGHT_BYTES = 256;
 
     private static final long NO_LIMIT = 1L << 61;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
+
+    public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
+        this(ceiling, forData, forRecords, diskLow, false);
+    }
+
+    public Room asVersion2() {
+        return new Room(ceiling, forData, forRecords, diskLow, true);
+    }
 
     public boolean isFull() {
         return diskLow || forData <= 0;

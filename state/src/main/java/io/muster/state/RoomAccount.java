@@ -66,6 +66,10 @@ final class RoomAccount {
         return room == null;
     }
 
+    boolean isBeforeVersion3() {
+        return room == null || room.version2();
+    }
+
     /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */
     boolean refusesRestore(boolean full) {
         return room == null ? full : room.diskLow() || room.forRecords() <= 0;

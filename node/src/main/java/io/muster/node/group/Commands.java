@@ -25,7 +25,9 @@ final class Commands {
     static final int LEGACY_CEDE = CALLS + 4;
 
     /** In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
-    private static final int ROOM = 2;
+    private static final int ROOM = 3;
+
+    private static final int ROOM_OF_VERSION_2 = 2;
 
     private Commands() {}
 
@@ -53,7 +55,9 @@ final class Commands {
             long elapsedMillis = in.varint();
             long clusterTime = in.varint();
             int mark = in.u8();
-            Room room = mark == ROOM ? Room.read(in) : null;
+            Room room = mark == ROOM
+                    ? Room.read(in)
+                    : mark == ROOM_OF_VERSION_2 ? Room.read(in).asVersion2() : null;
             return new Calls(elapsedMillis, clusterTime, room == null ? mark != 0 : room.isFull(), room, in);
         }
     }
