@@ -21,6 +21,18 @@ log that could no longer be read past its 128th.
 A write and its sync on tmpfs, beside 30 snapshots, took 6.3 to 6.6 µs of CPU before and 13.9 to 14.8 µs after, in three
 alternating pairs of runs on a busy machine. A sync of a real disk takes about 300 µs.
 
+## The file that is being written
+
+That figure misled, because tmpfs has no inode to write. On Linux 6.13 and later, asking for a file's times makes its next
+write take a fine-grained time, which dirties the inode, and the sync then has to write that too. So the open file is now
+subscribed to as well. The notices are read before and after each of our writes, so any other notice of a write is a
+stranger's. The times and the read-back are used only after a notice, once a second, or where there is no inotify. `statx`
+for inode and size alone was the other candidate, but it cannot see a write that keeps the size, which is the case that
+began all this.
+
+A write and its sync now make 8 system calls, two of them for the mark, where they made 16. On ext4 on a busy machine, the
+median for 300 bytes went from 495, 354 and 557 µs to 348, 311 and 420 µs in three alternating pairs.
+
 ## What is left
 
 A write into the middle of the current segment is missed if it falls between our two looks around a write of our own, or in

@@ -26,8 +26,18 @@ final class ChangeNotices implements AutoCloseable {
     /** Includes the count of links, so it tells of a deletion too. */
     private static final int IN_ATTRIB = 0x4;
 
+    private static final int IN_CLOSE_WRITE = 0x8;
     private static final int IN_MOVE_SELF = 0x800;
-    private static final int BUFFER_BYTES = 4096;
+    private static final int EVENTS = IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE | IN_MOVE_SELF;
+    /** The subscription, the kind of event, a cookie, and the length of a name, which a file's own events lack. */
+    private static final int EVENT_BYTES = 16;
+
+    private static final int BUFFER_BYTES = 256 * EVENT_BYTES;
+
+    interface Listener {
+        /** With {@link #NO_SUBSCRIPTION}, notices were lost. Unless it was {@code written}, the file may be unharmed. */
+        void onNotice(int subscription, boolean written);
+    }
 
     private final int descriptor;
     private final MemorySegment buffer = Arena.ofAuto().allocate(BUFFER_BYTES, Long.BYTES);
@@ -49,8 +59,7 @@ final class ChangeNotices implements AutoCloseable {
     int subscribe(Path file) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment path = arena.allocateFrom(file.toString());
-            return (int) call(
-                    () -> (int) Libc.ADD_WATCH.invokeExact(descriptor, path, IN_MODIFY | IN_ATTRIB | IN_MOVE_SELF));
+            return (int) call(() -> (int) Libc.ADD_WATCH.invokeExact(descriptor, path, EVENTS));
         }
     }
 
@@ -58,13 +67,16 @@ final class ChangeNotices implements AutoCloseable {
         call(() -> (int) Libc.REMOVE_WATCH.invokeExact(descriptor, subscription));
     }
 
-    /** Whether there was any notice since this was last asked. */
-    boolean takeAny() {
-        boolean any = false;
-        while (call(() -> (long) Libc.READ.invokeExact(descriptor, buffer, buffer.byteSize())) > 0) {
-            any = true;
-        }
-        return any;
+    /** Hands over the notices that have come since this was last called. */
+    void take(Listener listener) {
+        long bytes;
+        do {
+            bytes = call(() -> (long) Libc.READ.invokeExact(descriptor, buffer, buffer.byteSize()));
+            for (int at = 0; at < bytes; at += EVENT_BYTES) {
+                int kind = buffer.get(JAVA_INT, at + Integer.BYTES);
+                listener.onNotice(buffer.get(JAVA_INT, at), (kind & IN_MODIFY) != 0);
+            }
+        } while (bytes == BUFFER_BYTES);
     }
 
     @Override

@@ -188,6 +188,7 @@ public final class FileDisk implements Disk, Closeable {
         private final FolderWatch.Watched watched;
         private final RecentWrites recentWrites = new RecentWrites();
         private volatile String name;
+        private long filePointer;
 
         FileHandle(String name) throws IOException {
             Path path = folder.resolve(name);
@@ -211,26 +212,34 @@ public final class FileDisk implements Disk, Closeable {
 
         @Override
         public void read(long position, byte[] into, int offset, int length) throws IOException {
-            file.seek(position);
+            moveOver(position, length);
             file.readFully(into, offset, length);
         }
 
         @Override
         public void write(long position, byte[] bytes, int length) throws IOException {
-            file.seek(position);
+            moveOver(position, length);
             watch.beforeWrite(watched);
             file.write(bytes, 0, length);
             watch.afterWrite(watched, position + length);
             recentWrites.onWrite(position, bytes, length);
         }
 
+        /** Most reads and writes go on where the last one ended, and need no system call for it. */
+        private void moveOver(long position, int length) throws IOException {
+            if (position != filePointer) {
+                file.seek(position);
+            }
+            filePointer = position + length;
+        }
+
         @Override
         public void sync() throws IOException {
             syncs.force(false);
-            watch.checkAfterSync();
-            if (!recentWrites.areStillIn(this)) {
+            if (!watch.checkAfterSync(watched) && !recentWrites.areStillIn(this)) {
                 throw watch.tampered(watched);
             }
+            recentWrites.onSynced();
         }
 
         @Override

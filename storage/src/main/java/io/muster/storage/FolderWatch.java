@@ -17,10 +17,22 @@ import org.jspecify.annotations.Nullable;
  * Notices when somebody else deletes, replaces or writes over a file of a folder that is in use. Open files go on taking
  * writes whatever is done to them, so a sync proves nothing until every file that holds data is known to be as the store
  * left it. Any thread may call it.
+ *
+ * <p>A file is looked at only when the system says that it may have changed. Asking for the times of a file that is being
+ * written would make each of its syncs write its inode too (Linux 6.13 and later), so such a file is <em>followed</em>
+ * instead: any notice of a write that comes outside the store's own writes is somebody else's.
  */
 final class FolderWatch implements AutoCloseable {
     /** Not the time of the last change of status: a new owner, mode or hard link does no harm. */
-    private record Stamp(Object key, long size, FileTime modified) {}
+    private record Stamp(Object key, long size, FileTime modified) {
+        boolean hasKeyAndSizeOf(Stamp other) {
+            return key.equals(other.key) && size == other.size;
+        }
+
+        Stamp grownTo(long end) {
+            return end > size ? new Stamp(key, end, modified) : this;
+        }
+    }
 
     /** A file, and how the store left it. */
     final class Watched {
@@ -28,6 +40,11 @@ final class FolderWatch implements AutoCloseable {
         private Stamp stamp;
         private boolean beingWritten;
         private int subscription = NO_SUBSCRIPTION;
+        /** While this is set, the stamp's time is out of date. */
+        private boolean followed;
+
+        private boolean writtenByAnother;
+        private boolean doubted;
 
         private Watched(Path path) throws IOException {
             this.path = path;
@@ -35,21 +52,40 @@ final class FolderWatch implements AutoCloseable {
         }
 
         private void check() throws IOException {
-            if (!beingWritten && !stampOf(path).equals(stamp)) {
-                throw tampered(path);
+            if (!beingWritten) {
+                Stamp now = stampOf(path);
+                if (writtenByAnother || !(followed ? now.hasKeyAndSizeOf(stamp) : now.equals(stamp))) {
+                    throw tampered(path);
+                }
+                doubted &= followed; // Its next sync also reads it back.
             }
+        }
+
+        private boolean isVouchedFor() {
+            return subscription != NO_SUBSCRIPTION && !doubted;
         }
 
         private void subscribe() {
             if (notices != null && subscription == NO_SUBSCRIPTION) {
                 subscription = notices.subscribe(path);
+                if (subscription != NO_SUBSCRIPTION) {
+                    subscribers.put(subscription, this);
+                }
             }
         }
 
         private void unsubscribe() {
             if (notices != null && subscription != NO_SUBSCRIPTION) {
                 notices.cancel(subscription);
+                subscribers.remove(subscription);
                 subscription = NO_SUBSCRIPTION;
+            }
+        }
+
+        private void onNotice(boolean written) {
+            if (!written || !beingWritten) {
+                doubted = true;
+                writtenByAnother |= written && followed;
             }
         }
     }
@@ -57,6 +93,7 @@ final class FolderWatch implements AutoCloseable {
     private final Path folder;
     private final Watched lock;
     private final Map<String, Watched> dataFiles = new HashMap<>();
+    private final Map<Integer, Watched> subscribers = new HashMap<>();
     private @Nullable ChangeNotices notices;
 
     /** Without notices, every sync looks at every file. */
@@ -95,28 +132,46 @@ final class FolderWatch implements AutoCloseable {
         }
     }
 
-    /** The store's own write would hide the time of an earlier one by somebody else. */
+    /** The store's own write would hide an earlier one by somebody else. */
     synchronized void beforeWrite(Watched file) throws IOException {
-        file.unsubscribe();
-        file.check();
+        takeNotices();
+        if (!file.followed) {
+            file.subscribe();
+            file.check();
+            file.followed = file.subscription != NO_SUBSCRIPTION;
+        }
         file.beingWritten = true;
     }
 
     synchronized void afterWrite(Watched file, long end) throws IOException {
-        Stamp now = stampOf(file.path);
-        if (!now.key().equals(file.stamp.key()) || now.size() != Math.max(file.stamp.size(), end)) {
-            throw tampered(file.path);
+        takeNotices();
+        file.stamp = file.stamp.grownTo(end);
+        if (!file.followed) {
+            restamp(file);
         }
-        file.stamp = now;
         file.beingWritten = false;
     }
 
-    /** A file that the store has done with is looked at only when the system says that it changed. */
     synchronized void onClosed(Watched file) throws IOException {
-        if (dataFiles.containsValue(file)) {
-            file.subscribe();
-            file.check();
+        if (!dataFiles.containsValue(file)) {
+            file.unsubscribe();
+            return;
         }
+        if (file.followed) {
+            restamp(file);
+            takeNotices();
+            file.followed = false;
+        }
+        file.subscribe();
+        file.check();
+    }
+
+    private void restamp(Watched file) throws IOException {
+        Stamp now = stampOf(file.path);
+        if (!now.hasKeyAndSizeOf(file.stamp)) {
+            throw tampered(file.path);
+        }
+        file.stamp = now;
     }
 
     /** Nothing writes to the lock file, so a new time on it means that a copy was laid over the folder. */
@@ -124,21 +179,43 @@ final class FolderWatch implements AutoCloseable {
         lock.check();
     }
 
-    synchronized void checkAfterSync() throws IOException {
-        check(notices == null || notices.takeAny());
+    /** Returns whether the synced file is beyond doubt. If not, the caller reads its latest writes back. */
+    synchronized boolean checkAfterSync(Watched synced) throws IOException {
+        takeNotices();
+        checkFolder();
+        for (Watched file : dataFiles.values()) {
+            if (file != synced && !file.isVouchedFor()) {
+                file.check();
+            }
+        }
+        if (synced.isVouchedFor()) {
+            return true;
+        }
+        synced.check();
+        synced.doubted = false;
+        return false;
     }
 
     /** Also finds what no notice tells of, such as a write from another machine. */
     synchronized void checkAll() throws IOException {
-        check(true);
-    }
-
-    private void check(boolean evenSubscribed) throws IOException {
         checkFolder();
         for (Watched file : dataFiles.values()) {
-            if (evenSubscribed || file.subscription == NO_SUBSCRIPTION) {
-                file.check();
-            }
+            file.doubted = true;
+            file.check();
+        }
+    }
+
+    private void takeNotices() {
+        if (notices != null) {
+            notices.take(this::onNotice);
+        }
+    }
+
+    private void onNotice(int subscription, boolean written) {
+        if (subscription == NO_SUBSCRIPTION) {
+            subscribers.values().forEach(file -> file.onNotice(false));
+        } else if (subscribers.get(subscription) instanceof Watched file) {
+            file.onNotice(written);
         }
     }
 

@@ -36,13 +36,14 @@ final class RecentWrites {
         }
     }
 
-    /** Comes after each sync. */
     boolean areStillIn(Disk.Handle file) throws IOException {
-        boolean intact = (synced == null || synced.isIn(file)) && (unsynced == null || unsynced.isIn(file));
+        return (synced == null || synced.isIn(file)) && (unsynced == null || unsynced.isIn(file));
+    }
+
+    void onSynced() {
         if (unsynced != null) {
             synced = unsynced;
             unsynced = null;
         }
-        return intact;
     }
 }
