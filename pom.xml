@@ -23,12 +23,15 @@
     <module>placement</module>
     <module>node</module>
     <module>server</module>
-    <module>testing/simulation</module>
-    <module>testing/faults</module>
-    <module>testing/bench</module>
     <module>examples/random-forest</module>
     <module>examples/best-split</module>
     <module>cli</module>
+    <module>testing/simulation</module>
+    <module>testing/faults</module>
+    <module>testing/bench</module>
+    <module>testing/tools</module>
+    <module>distribution</module>
+    <module>testing/integration</module>
   </modules>
 
   <properties>
@@ -135,22 +138,6 @@
             </executions>
           </plugin>
         </plugins>
-      </build>
-    </profile>
-    <profile>
-      <!-- To share out test classes, Maven must be able to load them itself. Each keeps about four cores busy. -->
-      <id>side-by-side</id>
-      <activation><jdk>[25,)</jdk></activation>
-      <properties><it.forks>0.25C</it.forks></properties>
-      <build>
-        <pluginManagement>
-          <plugins>
-            <plugin>
-              <artifactId>maven-failsafe-plugin</artifactId>
-              <configuration><forkCount>${it.forks}</forkCount><reuseForks>false</reuseForks></configuration>
-            </plugin>
-          </plugins>
-        </pluginManagement>
       </build>
     </profile>
     <profile>

@@ -10,9 +10,6 @@
   <description>The muster command.</description>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-server</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.muster</groupId><artifactId>muster-simulation</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.muster</groupId><artifactId>muster-faults</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.muster</groupId><artifactId>muster-bench</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-random-forest</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>info.picocli</groupId><artifactId>picocli</artifactId></dependency>
     <dependency><groupId>commons-io</groupId><artifactId>commons-io</artifactId></dependency>
@@ -42,6 +39,11 @@
                     <exclude>META-INF/io.netty.versions.properties</exclude>
                   </excludes>
                 </filter>
+                <filter>
+                  <!-- The simulated disk lives beside the storage tests that crash it, and ships in the tools' jar. -->
+                  <artifact>io.muster:muster-storage</artifact>
+                  <excludes><exclude>io/muster/storage/memory/**</exclude></excludes>
+                </filter>
               </filters>
               <transformers>
                 <transformer implementation="org.apache.maven.plugins.shade.resource.ServicesResourceTransformer"/>
@@ -58,46 +60,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <classesDirectory>${project.build.directory}/muster.jar</classesDirectory>
-          <!-- The longest class, faults.FaultsIT, goes first, so that the forks end at about the same time. -->
-          <runOrder>reversealphabetical</runOrder>
-          <systemPropertyVariables>
-            <junit.jupiter.extensions.autodetection.enabled>true</junit.jupiter.extensions.autodetection.enabled>
-          </systemPropertyVariables>
-          <environmentVariables>
-            <MUSTER_JAVA_OPTS>-XX:TieredStopAtLevel=1 -Xms64m -Xmx2g</MUSTER_JAVA_OPTS>
-          </environmentVariables>
-        </configuration>
-        <executions>
-          <execution><goals><goal>integration-test</goal><goal>verify</goal></goals></execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
-  <profiles>
-    <profile>
-      <id>packages</id>
-      <activation><property><name>!quick</name></property></activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-assembly-plugin</artifactId>
-            <version>3.8.0</version>
-            <configuration>
-              <descriptors><descriptor>src/archive/assembly.xml</descriptor></descriptors>
-              <finalName>muster-${project.version}</finalName>
-              <appendAssemblyId>false</appendAssemblyId>
-              <attach>false</attach>
-            </configuration>
-            <executions>
-              <execution><phase>package</phase><goals><goal>single</goal></goals></execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -3,7 +3,6 @@ package io.muster.cli;
 import io.muster.cli.backup.BackupCommand;
 import io.muster.cli.backup.RestoreCommand;
 import io.muster.cli.backup.SalvageCommand;
-import io.muster.cli.faults.FaultsCommand;
 import io.muster.cli.forest.DemoCommand;
 import io.muster.cli.forest.ForestCommand;
 import io.muster.cli.local.LocalCommand;
@@ -16,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -54,7 +54,6 @@ public final class MusterCommand {
             NamespaceCommand.class,
             DeployCommand.class,
             TypesCommand.class,
-            BenchCommand.class,
             StatusCommand.class,
             WhereCommand.class,
             UsageCommand.class,
@@ -68,28 +67,32 @@ public final class MusterCommand {
             TrustDiskCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            SalvageCommand.class,
-            SimulateCommand.class,
-            FaultsCommand.class,
-            CommandLine.HelpCommand.class);
+            SalvageCommand.class);
 
     private MusterCommand() {}
 
     public static void main(String[] arguments) {
+        run(List.of(), arguments);
+    }
+
+    /** Runs one of the product's subcommands or of {@code others}, and exits with its status. */
+    public static void run(List<Class<?>> others, String[] arguments) {
         // The JVM would go on for 30 s with the address that a pod had before it was replaced.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.exit(commandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
+        System.exit(
+                commandLine(arguments.length == 0 ? "" : arguments[0], others).execute(arguments));
     }
 
     /** Reading every subcommand's options would take longer than most commands do, so a known name spares the rest. */
-    static CommandLine commandLine(String firstWord) {
+    static CommandLine commandLine(String firstWord, List<Class<?>> others) {
         CommandLine muster = new CommandLine(new MusterCommand());
-        List<Class<?>> named = SUBCOMMANDS.stream()
-                .filter(type ->
-                        type != CommandLine.HelpCommand.class && nameOf(type).equals(firstWord))
-                .toList();
-        (named.isEmpty() ? SUBCOMMANDS : named).forEach(type -> muster.addSubcommand(new CommandLine(type)));
+        List<Class<?>> all = new ArrayList<>(SUBCOMMANDS);
+        all.addAll(others);
+        List<Class<?>> named =
+                all.stream().filter(type -> nameOf(type).equals(firstWord)).toList();
+        all.add(CommandLine.HelpCommand.class);
+        (named.isEmpty() ? all : named).forEach(type -> muster.addSubcommand(new CommandLine(type)));
         return muster.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Durations::parse)

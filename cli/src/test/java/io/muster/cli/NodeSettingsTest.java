@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
 class NodeSettingsTest {
-    private final CommandLine muster = MusterCommand.commandLine("node");
+    private final CommandLine muster = MusterCommand.commandLine("node", List.of());
     private final CommandSpec spec = muster.getSubcommands().get("node").getCommandSpec();
 
     @Test

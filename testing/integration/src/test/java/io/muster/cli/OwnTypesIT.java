@@ -48,7 +48,7 @@ class OwnTypesIT {
 
     @Test
     void theManualsExamplesRun() throws Exception {
-        String manual = Files.readString(Path.of("../docs/own-types.md"));
+        String manual = Files.readString(Path.of("../../docs/own-types.md"));
         List<String> java = Manual.blocks("own-types.md", "java");
         Path jar = UserJars.build(folder, "Tally", java.get(0) + java.get(1));
         for (var step : Pattern.compile("\\$ muster (.*)\n(.*)")
@@ -64,7 +64,7 @@ class OwnTypesIT {
                 import io.muster.types.TypeKit;
                 void main(String... nodes) { try (Muster muster = Muster.connect(nodes[0])) { %s } }
                 """.formatted(java.get(2) + java.get(3)));
-        String classPath = "target/muster.jar" + File.pathSeparator + jar;
+        String classPath = ThisProgram.JAR + File.pathSeparator + jar;
         assertThat(Manual.run(
                                 ThisProgram.JAVA,
                                 "-cp",
@@ -76,7 +76,7 @@ class OwnTypesIT {
 
         Tools.require("python3", "-c", "import sys; assert sys.version_info >= (3, 9)");
         String python =
-                "import sys; sys.path.insert(0, '../python/src'); import muster; client = muster.Client(sys.argv[1])\n"
+                "import sys; sys.path.insert(0, '../../python/src'); import muster; client = muster.Client(sys.argv[1])\n"
                         + Manual.blocks("own-types.md", "python").getFirst();
         assertThat(Manual.run("python3", "-B", "-c", python, cluster.node(0).address()))
                 .isEqualTo("3 {'red': 3} red");

@@ -26,7 +26,7 @@ final class Programs {
         return Stream.of(
                         List.of(ThisProgram.JAVA, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
                         jvmFlags,
-                        List.of("-cp", ThisProgram.JAR.toString(), main.getName()),
+                        List.of("-cp", System.getProperty("java.class.path"), main.getName()),
                         arguments)
                 .flatMap(List::stream)
                 .toList();

@@ -1,5 +1,7 @@
-package io.muster.cli;
+package io.muster.tools;
 
+import io.muster.cli.CommandFailure;
+import io.muster.cli.Json;
 import io.muster.simulation.Campaign;
 import io.muster.simulation.SeededRun;
 import io.muster.simulation.kernel.Time;

@@ -16,7 +16,7 @@ final class Manual {
 
     static List<String> blocks(String page, String language) throws IOException {
         List<String> blocks = Pattern.compile("(?s)```" + language + "\n(.*?)```")
-                .matcher(Files.readString(Path.of("../docs", page)))
+                .matcher(Files.readString(Path.of("../../docs", page)))
                 .results()
                 .map(block -> block.group(1))
                 .toList();

@@ -85,7 +85,7 @@ class JavaClientIT {
                 class Examples { public static void main(String... args) { String addresses = args[0]; %s } }
                 """.formatted(examples));
         try (DirectoryStream<Path> jars =
-                Files.newDirectoryStream(Path.of("../client/target"), "muster-client-*[0-9].jar")) {
+                Files.newDirectoryStream(Path.of("../../client/target"), "muster-client-*[0-9].jar")) {
             String jar = jars.iterator().next().toString();
             assertThat(Manual.run(
                                     ThisProgram.JAVA,

@@ -10,7 +10,7 @@ from pathlib import Path
 from pods import NAME_SERVER, Kubernetes
 
 archive, scratch = map(Path, sys.argv[1:])
-sys.path.insert(0, str(Path(__file__).resolve().parents[4] / "python/src"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[5] / "python/src"))
 import muster  # noqa: E402
 
 kubernetes = Kubernetes(archive, scratch)

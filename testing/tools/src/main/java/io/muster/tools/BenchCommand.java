@@ -1,9 +1,13 @@
-package io.muster.cli;
+package io.muster.tools;
 
 import io.muster.bench.Bench;
 import io.muster.bench.BenchOptions;
 import io.muster.bench.Report;
 import io.muster.bench.store.FleetException;
+import io.muster.cli.ClusterOptions;
+import io.muster.cli.CommandFailure;
+import io.muster.cli.Json;
+import io.muster.cli.Survey;
 import io.muster.placement.ReplicaReport;
 import java.io.PrintWriter;
 import java.util.Map;

@@ -25,8 +25,13 @@ public final class ClassArchives implements BeforeAllCallback {
 
     @Override
     public void beforeAll(ExtensionContext context) throws Exception {
+        writeOnce();
+    }
+
+    /** Test classes may run side by side, in threads or in processes. */
+    private static synchronized void writeOnce() throws Exception {
         try (FileChannel lock = FileChannel.open(NODES.resolveSibling("archives.lock"), CREATE, WRITE)) {
-            lock.lock(); // Test classes may run side by side.
+            lock.lock();
             if (!PathUtils.isNewer(NODES, ThisProgram.JAR)) {
                 write();
             }

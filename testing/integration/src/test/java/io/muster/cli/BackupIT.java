@@ -65,7 +65,7 @@ class BackupIT {
     }
 
     private static Shell.Result runManual(LocalCluster cluster, String command) throws Exception {
-        String line = Files.readAllLines(Path.of("../docs/backup.md")).stream()
+        String line = Files.readAllLines(Path.of("../../docs/backup.md")).stream()
                 .filter(each -> each.startsWith("$ muster " + command))
                 .findFirst()
                 .orElseThrow();

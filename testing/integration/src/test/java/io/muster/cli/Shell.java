@@ -3,6 +3,8 @@ package io.muster.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.muster.tools.ToolsCommand;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,6 +18,15 @@ import java.util.Map;
 record Shell(Path scratch, Map<String, String> environment) {
     /** The command line up to Muster's own arguments. */
     static final List<String> MUSTER = muster("-XX:SharedArchiveFile=" + ClassArchives.COMMANDS);
+
+    private static final List<String> TOOLS = List.of(
+            ThisProgram.JAVA,
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            ThisProgram.JAR
+                    + File.pathSeparator
+                    + Path.of("../tools/target/muster-tools.jar").toAbsolutePath(),
+            ToolsCommand.class.getName());
 
     Shell(Path scratch) {
         this(scratch, Map.of());
@@ -77,7 +88,7 @@ record Shell(Path scratch, Map<String, String> environment) {
     }
 
     Started start(String line, Object... words) {
-        List<String> command = new ArrayList<>(MUSTER);
+        List<String> command = new ArrayList<>(line.startsWith("bench") ? TOOLS : MUSTER);
         command.addAll(List.of(line.split(" ")));
         List.of(words).forEach(word -> command.add(word.toString()));
         try {

@@ -56,7 +56,7 @@ final class UserJars {
         Path file = Files.writeString(folder.resolve(publicType + ".java"), IMPORTS + source);
         Path classes = folder.resolve("classes");
         Path jar = folder.resolve("type.jar");
-        try (Stream<Path> built = Files.list(Path.of("../client/target"))) {
+        try (Stream<Path> built = Files.list(Path.of("../../client/target"))) {
             Path client = built.filter(path -> path.toString().endsWith(".jar"))
                     .findFirst()
                     .orElseThrow();

@@ -23,7 +23,7 @@ class PodsIT {
                 Tools.succeeds(isolated("sh", "-c", "ip link add pods type bridge && ip link add type veth")),
                 "this machine does not allow network and mount namespaces with a bridge");
         Tools.require(PYTHON, "-c", "import yaml");
-        Path archive = Path.of("target/muster-"
+        Path archive = Path.of("../../distribution/target/muster-"
                 + new Shell(scratch).run("--version").succeeds().split(" ", -1)[1] + ".tar.gz");
         assumeTrue(Files.exists(archive), "-Dquick builds no archive");
         Path unpacked = Files.createDirectory(scratch.resolve("archive"));

@@ -1,0 +1,55 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.muster</groupId>
+    <artifactId>muster-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>muster-tools</artifactId>
+  <description>The bench, simulate and faults commands, in a jar that runs beside muster.jar.</description>
+  <dependencies>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-cli</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-simulation</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-faults</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-bench</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals><goal>shade</goal></goals>
+            <configuration>
+              <outputFile>${project.build.directory}/muster-tools.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <!-- Only what muster.jar lacks. -->
+              <artifactSet>
+                <includes>
+                  <include>io.muster:muster-simulation</include>
+                  <include>io.muster:muster-faults</include>
+                  <include>io.muster:muster-bench</include>
+                  <include>io.muster:muster-storage</include>
+                  <include>org.hdrhistogram:*</include>
+                  <include>org.apache.commons:commons-rng-*</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes><exclude>**/module-info.class</exclude><exclude>META-INF/MANIFEST.MF</exclude></excludes>
+                </filter>
+                <filter>
+                  <artifact>io.muster:muster-storage</artifact>
+                  <includes><include>io/muster/storage/memory/**</include></includes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
+</project>
