@@ -97,3 +97,56 @@ with contextlib.suppress(muster.OutcomeUnknownError):
     output_of(python("-c", program))
     client.queue("jobs").put("job")
     assert client.queue("jobs").size() == 1
+
+
+def give_up_a_take(client, queue="jobs"):
+    client.ready()
+    with pytest.raises(muster.OutcomeUnknownError):
+        client.with_deadline(0.1).queue(queue).take()
+
+
+@pytest.mark.parametrize("inside_loop", [True, False])
+def test_an_async_client_sees_its_give_back_through(run, client, proxy, inside_loop):
+    worker = muster.AsyncClient(proxy.address, namespace=run, nodes="only-given")
+
+    async def give_up():
+        await worker.ready()
+        with pytest.raises(muster.OutcomeUnknownError):
+            await worker.with_deadline(0.1).queue("jobs").take()
+        client.queue("jobs").put("job")
+        await worker.queue("jobs").size()
+        await asyncio.to_thread(proxy.cut)  # The put now needs a new connection.
+        if inside_loop:
+            await worker.aclose()
+
+    asyncio.run(give_up())
+    if not inside_loop:
+        worker.close()
+    assert client.queue("jobs").poll() == "job"
+
+
+def test_a_named_client_withdraws_the_take_that_it_gave_up(run, client):
+    with muster.Client(namespace=run, name="ada") as ada:
+        give_up_a_take(ada)
+        eventually(lambda: has_waiter(client, "jobs"))
+    assert client.queue("jobs").put("job") == 1
+
+
+def test_a_named_client_says_that_an_item_is_left_for_its_rerun(run, client):
+    ada = muster.Client(namespace=run, name="ada")
+    give_up_a_take(ada, "kept")
+    eventually(lambda: has_waiter(client, "kept"))
+    client.queue("kept").put("job")
+    with pytest.raises(muster.OutcomeUnknownError, match="only a rerun"):
+        ada.close()
+    with muster.Client(namespace=run, name="ada") as rerun:
+        assert rerun.queue("kept").take() == "job"
+
+
+def test_a_give_back_that_fails_is_reported_and_hides_no_other_error(run, proxy, caplog):
+    hasty = muster.Client(proxy.address, namespace=run, nodes="only-given")
+    give_up_a_take(hasty)
+    proxy.lose_replies = True
+    with pytest.raises(KeyError), hasty:
+        raise KeyError
+    assert "could not be withdrawn" in caplog.text

@@ -136,3 +136,14 @@ def test_the_settings_do_not_show_the_token(worker):
         settings = client._session.driver().engine.settings
     assert settings.token()
     assert settings.token() not in repr(settings)
+
+
+def test_a_run_token_comes_before_the_token_of_a_folder_in_the_environment(secured, worker, monkeypatch):
+    with muster.Client(secured.nodes, credentials=worker) as driver:
+        run = driver.namespaces.create("beside")
+        monkeypatch.setenv("MUSTER_CREDENTIALS", str(worker))
+        monkeypatch.setenv("MUSTER_TOKEN", driver.run_token(run))
+        with muster.Client(secured.nodes) as confined:
+            assert confined.counter("beside").add() == 1
+        assert command("call", "--cluster", secured.nodes[0], "counter", "beside", "add", 1).strip() == "2"
+        assert driver.counter("beside").get() == 0

@@ -12,6 +12,7 @@ from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, host_and_port, numpy_finder
+from ._errors import MusterError
 from ._followed_file import Followed
 from ._for_statement import place_of
 from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, remote, with_wait_limit
@@ -167,7 +168,8 @@ class BaseClient(Objects[Form]):
     def close(self) -> None:
         """Closes the client and all its views. Calls without an answer fail; arrivals that were made still count.
 
-        Takes and acquires are withdrawn. A `Client` waits up to two seconds for that, as `AsyncClient.aclose` does.
+        Takes and acquires are withdrawn, and what came for callers that had given up is given back. If that fails,
+        this raises OutcomeUnknownError. Inside an event loop, use `AsyncClient.aclose`, which can wait.
         """
         self._session.driver().close()
 
@@ -188,8 +190,11 @@ class Client(BaseClient[Blocking]):
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        try:
+            self.close()
+        except MusterError as failure:
+            _raise_unless_it_hides(error, failure)
 
     def chain(self) -> AbstractContextManager[Chain, None]:
         """Collects a named client's calls, and at the end of the block makes them one after another, in one round trip.
@@ -211,8 +216,11 @@ class AsyncClient(BaseClient[Asyncio]):
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.aclose()
+    async def __aexit__(self, _kind: object, error: BaseException | None, _trace: object) -> None:
+        try:
+            await self.aclose()
+        except MusterError as failure:
+            _raise_unless_it_hides(error, failure)
 
     async def aclose(self) -> None:
         """As `close`, and waits until the cluster has withdrawn the client's takes and acquires."""
@@ -227,6 +235,14 @@ class AsyncClient(BaseClient[Asyncio]):
         from ._net.evented import AsyncioDriver
 
         return AsyncioDriver
+
+
+def _raise_unless_it_hides(error: BaseException | None, failure: MusterError) -> None:
+    if error is None:
+        raise failure
+    from ._net.driver import report
+
+    report(failure)
 
 
 def _addresses(cluster: str | Sequence[str] | None) -> tuple[str, ...]:
@@ -263,13 +279,15 @@ def _credentials(
     folder: str | os.PathLike[str] | None, tls: ssl.SSLContext | str | os.PathLike[str] | None, token: str | None
 ) -> tuple[ssl.SSLContext | str | os.PathLike[str] | None, Followed]:
     """Arguments come before the environment, and in each a file and a token come before a folder."""
-    if folder is None and tls is None:
-        tls = os.environ.get("MUSTER_TLS_CA") or None
-        folder = None if tls else os.environ.get("MUSTER_CREDENTIALS") or None
     if folder is None:
-        return tls, Followed((os.environ.get("MUSTER_TOKEN", "") if token is None else token).strip())
+        token = os.environ.get("MUSTER_TOKEN") or None if token is None else token
+        if tls is None:
+            tls = os.environ.get("MUSTER_TLS_CA") or None
+            folder = None if tls else os.environ.get("MUSTER_CREDENTIALS") or None
+    if folder is None:
+        return tls, Followed((token or "").strip())
     try:
-        in_folder = Followed.file(os.path.join(folder, "token"))
-        return tls or os.path.join(folder, "ca.pem"), in_folder if token is None else Followed(token.strip())
+        current = Followed.file(os.path.join(folder, "token")) if token is None else Followed(token.strip())
+        return tls or os.path.join(folder, "ca.pem"), current
     except OSError as error:
         raise ValueError(f"cannot read a worker's or an operator's credentials: {error}") from None

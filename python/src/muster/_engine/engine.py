@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .._errors import FIRST_SEND_AGAIN, DidNotHappenError, Status
+from .._errors import FIRST_SEND_AGAIN, DidNotHappenError, MusterError, Status
 from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
@@ -19,8 +19,6 @@ from .timing import NEVER, backoff, nonce
 STAMP_LIFE = 5.0
 #: A turn that is later than this means that the process was paused, or busy with other things.
 _LATE = 0.05
-#: How long closing waits for withdrawals: enough for a failover. After it, an unnamed client's leases lapse.
-_CLOSING_LIMIT = 2.0
 _CLOSED = Result(Status.NOT_SENT, "the client is closed")
 
 NAMESPACES = ("$namespaces", "all")
@@ -38,11 +36,13 @@ class Engine:
         self.held_back = False
         #: What every further request is told, once the client has ended.
         self.refusal: Result | None = None
+        #: What closing could not withdraw or give back, until somebody has been told.
+        self.left_over: MusterError | None = None
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
         self._renewal = Renewal()
-        self._close_by = NEVER
+        self._closing = self.ledger.closing
         self._closers: list[Request[Any]] = []
 
     def successor(self) -> Engine:
@@ -54,7 +54,7 @@ class Engine:
         return engine
 
     def submit(self, request: Request[Any], now: float) -> None:
-        if self.refusal is not None or self._close_by != NEVER:
+        if self.refusal is not None or self._closing.has_begun:
             self._submit_after_end(request)
             return
         if self._namespace is None and self._namespace_lookup is None:
@@ -75,14 +75,14 @@ class Engine:
 
     def begin_closing(self, now: float) -> None:
         """It goes on while calls are being withdrawn. A request of the kind "closed" waits for that."""
-        if self.refusal is None and self._close_by == NEVER:
-            self._close_by = now + _CLOSING_LIMIT
-            self.ledger.close()
+        if self.refusal is None and not self._closing.has_begun:
+            self.ledger.close(now)
 
     def is_closing(self) -> bool:
-        return self.refusal is None and self._close_by != NEVER
+        return self.refusal is None and self._closing.has_begun
 
-    def finish_closing(self) -> None:
+    def _finish_closing(self) -> None:
+        self.left_over = self._closing.failure(self.home.describe())
         self.fail_all("the client was closed")
         self.refuse_all(_CLOSED.status, _CLOSED.value)
 
@@ -128,8 +128,9 @@ class Engine:
     def advance(self, now: float) -> None:
         """Does what is due, and moves the calls that can be sent into the current channel's output."""
         home, calls = self.home, self.calls
-        if self._close_by != NEVER and self.refusal is None and (now >= self._close_by or not calls.by_request_id):
-            self.finish_closing()
+        close_by = self._closing.limit() if self._closing.has_begun else NEVER
+        if close_by != NEVER and self.refusal is None and (now >= close_by or not calls.by_request_id):
+            self._finish_closing()
         if self.refusal is not None:
             return
         if now >= self.due:
@@ -149,7 +150,7 @@ class Engine:
                 channel.ask_for_room(next(iter(calls.queued_bulk)).most_frame_bytes())
             else:
                 channel.give_up_room()
-        self.due = min(due, home.silence.due, calls.due, self._close_by)
+        self.due = min(due, home.silence.due, calls.due, close_by)
 
     def _submit_after_end(self, request: Request[Any]) -> None:
         if request.kind != "closed":

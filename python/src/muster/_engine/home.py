@@ -19,6 +19,8 @@ _ATTEMPT_LIMIT = 10.0
 _STABLE_AFTER = 1.0
 #: How long a move that is not urgent waits for a moment when no call would have to be sent again.
 _QUIET_MOVE_LIMIT = 0.2
+#: Long enough for a new token or certificate to reach the nodes and the client's own files.
+_LOCKED_OUT_AFTER = 15.0
 _MAX_ATTEMPTS = 3
 _IDLE_TRIES = 3
 
@@ -41,6 +43,8 @@ class Home:
         self._addresses = Addresses(sender.settings)
         self._homecoming = Homecoming()
         self._foreign_welcome = ""
+        #: The first node to refuse the client's credentials since it was last welcomed, and when.
+        self._denied: tuple[str, float] | None = None
         self._ever_welcomed = False
         self._told_to_move = False
         self._setbacks = 0
@@ -94,6 +98,7 @@ class Home:
             self.refused(channel, Status.NO_NAMESPACE, message, now)
             return
         self.cluster_id = welcome.cluster_id
+        self._denied = None
         channel.id = GeneratedId(welcome.client_id)
         channel.cluster_time = welcome.cluster_time
         channel.welcomed_at = channel.cluster_time_at = now
@@ -114,10 +119,14 @@ class Home:
             self._set_back(channel, now)
 
     def refused(self, channel: Channel, status: Status, message: str, now: float) -> None:
-        """A refusal from the first node is the user's mistake, and final. Later it is that one node's."""
+        """A refusal from the first node is the user's mistake, and final. Later, it must last and be shared."""
         self.failed(channel, message, now)
         if not self._ever_welcomed and 0 < status < FIRST_UNKNOWN and status is not Status.FULL:
             self._sender.refuse_all(status, self._last_problem)
+        elif status is Status.DENIED and self.current is None:
+            first, since = self._denied = self._denied or (channel.address, now)
+            if now >= since + _LOCKED_OUT_AFTER and not (first == channel.address and self._addresses.has_choice()):
+                self._sender.fail_all(f"the nodes no longer let this client in ({self._last_problem})")
 
     def failed(self, channel: Channel, reason: str, now: float) -> None:
         self._last_problem = f"{channel.address}: {reason}"

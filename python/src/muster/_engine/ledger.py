@@ -8,6 +8,7 @@ from .._wire.frames import Result
 from . import confirmation
 from .abandoned import AbandonedWaits
 from .calls import Call, Calls
+from .closing import Closing
 from .nature import ON_LEASE
 from .program import ProgramOrder
 from .request import WAITS, Identity, Request
@@ -29,7 +30,7 @@ class Ledger:
         self.left_in_doubt = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
-        self._closing = False
+        self.closing = Closing(calls, self.abandoned, self._default_deadline)
 
     def begin(self, request: Request[Any], now: float) -> None:
         if request.options.wait_limit is not None:
@@ -86,6 +87,7 @@ class Ledger:
         call.request = None
         resumable = call.identity == "generated" and call.kind in WAITS
         self.left_in_doubt |= resumable or call.is_named()
+        self.closing.gave_up(call)
         question, call.question = call.question, None
         if question is not None and question.confirms is not None:
             old, question.confirms = question.confirms[1], None
@@ -116,19 +118,12 @@ class Ledger:
         self.give_up(request)
         self.finish(request, None, error)
 
-    def close(self) -> None:
+    def close(self, now: float) -> None:
         """Ends every call but those that could yet take something, which are withdrawn."""
         for call in list(self._calls.by_request_id.values()):
             if call.request is not None and (call.question is not None or not call.may_take()):
                 self.fail(call.request, "the client was closed")
-        # The last goes first, or its turn for a semaphore's permits could come as those before it leave.
-        for call in reversed(list(self._calls.by_request_id.values())):
-            if call.may_take():
-                self._calls.withdraw(call)
-            else:
-                self._calls.remove(call)
-        self._closing = True
-        self._give_back()
+        self.closing.begin(now)
 
     def unfinished(self) -> list[Request[Any]]:
         return [call.request for call in self._calls.by_request_id.values() if call.request is not None]
@@ -142,12 +137,7 @@ class Ledger:
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
         unconfirmed = call.request is not None and confirmation.is_needed(call, result)
         self._settle(call, Result(Status.NO_ANSWER, "the client was closed") if unconfirmed else result)
-        if self._closing:
-            self._give_back()
-
-    def _give_back(self) -> None:
-        for call in self.abandoned.give_back():
-            self._calls.add(call)
+        self.closing.give_back()
 
     def _discard(self, call: Call) -> None:
         """Nobody wants this call of a generated id any more, so it must not be left waiting in its object."""
@@ -189,6 +179,7 @@ class Ledger:
         self._calls.add(call)
 
     def _settle(self, call: Call, result: Result) -> None:
+        self.closing.answered(call, result)
         if not result.status and call.progress is not None and call.progress.advance(result.value):
             return
         request, call.request = call.request, None

@@ -2,12 +2,9 @@
 
 from __future__ import annotations
 
-import atexit
-import os
 import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 from time import monotonic
-from weakref import WeakSet
 
 from .._engine.request import WAITS, Options, Request
 from .._engine.timing import NEVER
@@ -35,7 +32,6 @@ class BlockingDriver(Driver):
 
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         super().__init__(engine, tls)
-        _drivers.add(self)
         self._lock = threading.RLock()
         self._in_turn = False
         self._threads: set[int] = set()
@@ -72,11 +68,12 @@ class BlockingDriver(Driver):
             raise
 
     def close(self) -> None:
-        self._turn(lambda: self.engine.begin_closing(monotonic()))
+        self._turn(self._begin_closing)
         # In a signal handler, the call that it interrupted carries the closing on.
         if self.engine.is_closing() and threading.get_ident() not in self._threads:
             self.run(Request("closed", Options()))
         self._leave(None)
+        self._raise_left_over()
 
     def watch(self, link: Link) -> None:
         self._watched = None
@@ -94,6 +91,11 @@ class BlockingDriver(Driver):
             sleep = self._followers[request] = threading.Lock()
             sleep.acquire()
         self._begin(request, now)
+
+    def _begin_closing(self) -> None:
+        if self._leader is None:
+            self._catch_up()  # An item may have lain in the socket for longer than the cluster remembers it.
+        self.engine.begin_closing(monotonic())
 
     def _give_up(self, request: Request[Any]) -> None:
         if self.engine.refusal is None:
@@ -192,14 +194,3 @@ class BlockingDriver(Driver):
                 request.finish(None, OutcomeUnknownError(Status.NO_ANSWER, "the client was interrupted"))
         self.engine.ledger.finished += requests
         self._wake()
-
-
-_drivers: WeakSet[BlockingDriver] = WeakSet()
-
-
-@atexit.register
-def _withdraw_abandoned_waits() -> None:
-    """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
-    for driver in list(_drivers):
-        if driver.pid == os.getpid() and driver.engine.ledger.abandoned:
-            driver.close()

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import atexit
 import os
 from abc import ABC, abstractmethod
 from time import monotonic, time
+from weakref import WeakSet
 
 from .._engine.engine import STAMP_LIFE
+from .._errors import MusterError
 from .._typing import TYPE_CHECKING, Any
 from . import names
 from .link import Link
@@ -32,6 +35,7 @@ class Driver(ABC):
         #: For channels to names, until each has its link.
         self._races: dict[Channel, Race] = {}
         self._last_request_by_wall_clock = time()
+        _drivers.add(self)
 
     @abstractmethod
     def run(self, request: Request[Any]) -> Any:
@@ -68,6 +72,11 @@ class Driver(ABC):
     def for_child(self) -> Driver:
         """Touches no lock, event loop or socket: after a fork, those are the parent's."""
         return type(self)(self.engine.successor(), self.tls)
+
+    def _raise_left_over(self) -> None:
+        failure, self.engine.left_over = self.engine.left_over, None
+        if failure is not None:
+            raise failure
 
     def _begin(self, request: Request[Any], now: float) -> None:
         """Clones of a snapshot all hold one id and a dead connection, and only the wall clock may show the gap."""
@@ -113,6 +122,29 @@ class Driver(ABC):
         """Reads what came while nobody was listening, so that a call is not sent into a connection that has ended."""
         watched = Watched(self._links)
         watched.serve(watched.poll.poll(0))
+
+
+def report(failure: MusterError) -> None:
+    """For a failure that cannot be raised."""
+    import logging
+
+    logging.getLogger("muster").warning("%s", failure)
+
+
+_drivers: WeakSet[Driver] = WeakSet()
+
+
+@atexit.register
+def _withdraw_abandoned_waits() -> None:
+    """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
+    for driver in list(_drivers):
+        engine = driver.engine
+        owes = engine.ledger.abandoned or engine.ledger.closing.left_waiting or engine.is_closing() or engine.left_over
+        if driver.pid == os.getpid() and owes:
+            try:
+                driver.close()
+            except MusterError as failure:
+                report(failure)
 
 
 class Watched:

@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 from time import monotonic
 
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._typing import TYPE_CHECKING, Any
-from .driver import Driver
+from .driver import Driver, report
 from .link import Link
 
 if TYPE_CHECKING:
@@ -27,6 +28,7 @@ class AsyncioDriver(Driver):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = NEVER
         self._turn_is_coming = False
+        self._closes_unwatched = False
 
     async def run(self, request: Request[Any]) -> Any:
         loop = asyncio.get_running_loop()
@@ -49,20 +51,28 @@ class AsyncioDriver(Driver):
             raise
 
     def close(self) -> None:
-        """Withdrawals are sent at once, and seen through only if the loop goes on running."""
-        self.engine.begin_closing(monotonic())
+        """Inside an event loop it cannot wait, so the rest is left to that loop, or to the interpreter's exit."""
         if self._loop is None or not self._loop.is_running():
             self._move_off_loop()
-            if self.engine.home.current is not None:
-                self._advance()
-            self.engine.finish_closing()
+            self._catch_up()
+        self.engine.begin_closing(monotonic())
         self._turn()
+        if self._loop is None and self.engine.is_closing():
+            if (running := _running_loop()) is not None:
+                self._move_to(running)
+                self._turn()
+            else:
+                with contextlib.closing(asyncio.new_event_loop()) as loop:
+                    loop.run_until_complete(self.run(Request("closed", Options())))
+        self._closes_unwatched = self.engine.is_closing()
+        self._raise_left_over()
 
     async def close_and_wait(self) -> None:
-        if self.engine.refusal is None and self.engine.calls.by_request_id:
-            self.engine.begin_closing(monotonic())
-            await self.run(Request("closed", Options()))
         self.close()
+        if self.engine.is_closing():
+            self._closes_unwatched = False
+            await self.run(Request("closed", Options()))
+            self._raise_left_over()
 
     def watch(self, link: Link) -> None:
         if self._loop is not None and link.socket is not None:
@@ -118,7 +128,17 @@ class AsyncioDriver(Driver):
         finished.clear()
         if self.engine.refusal is not None:
             self._cancel_timer()
+            if self._closes_unwatched and self.engine.left_over is not None:
+                report(self.engine.left_over)
+                self.engine.left_over = None
         elif (due := self.due()) < self._timer_at and self._loop is not None:
             self._cancel_timer()
             self._timer_at = due
             self._timer = self._loop.call_later(self._timer_at - monotonic(), self._on_timer)
+
+
+def _running_loop() -> asyncio.AbstractEventLoop | None:
+    try:
+        return asyncio.get_running_loop()
+    except RuntimeError:
+        return None

@@ -23,7 +23,7 @@ public final class ClusterOptions {
             names = "--credentials",
             paramLabel = "DIR",
             description = "For a secured cluster: the `worker` or `operator` folder from `muster secure`. "
-                    + "Default: MUSTER_TLS_CA with MUSTER_TOKEN, or else MUSTER_CREDENTIALS.")
+                    + "Default: MUSTER_TLS_CA and MUSTER_TOKEN, or else MUSTER_CREDENTIALS.")
     private @Nullable Path folder;
 
     private @Nullable Credentials credentials;

@@ -50,18 +50,21 @@ public final class Credentials {
     }
 
     /**
-     * From {@code MUSTER_TLS_CA}, which is a file or PEM text, and {@code MUSTER_TOKEN}. Or else from the folder
-     * {@code MUSTER_CREDENTIALS}.
+     * From {@code MUSTER_TLS_CA}, which is a file or PEM text, and {@code MUSTER_TOKEN}. The folder
+     * {@code MUSTER_CREDENTIALS} stands in for both, or for the authority alone.
      */
     public static Optional<Credentials> fromEnvironment() {
         Map<String, String> environment = System.getenv();
         String authority = environment.getOrDefault("MUSTER_TLS_CA", "");
+        String token = environment.getOrDefault("MUSTER_TOKEN", "");
         if (!authority.isEmpty()) {
-            String token = environment.getOrDefault("MUSTER_TOKEN", "");
             return Optional.of(Tls.isPem(authority) ? ofPem(authority, token) : of(Path.of(authority), token));
         }
         String folder = environment.getOrDefault("MUSTER_CREDENTIALS", "");
-        return folder.isEmpty() ? Optional.empty() : Optional.of(read(Path.of(folder)));
+        if (folder.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(token.isEmpty() ? read(Path.of(folder)) : of(Path.of(folder, AUTHORITY_FILE), token));
     }
 
     /**

@@ -233,7 +233,9 @@ public final class Muster implements AutoCloseable {
 
     /**
      * Closes the client and all its views. Calls without an answer fail, and arrivals that were made still count. Takes
-     * and acquires are withdrawn, which this waits for, up to two seconds, unless it is called on an I/O thread.
+     * and acquires are withdrawn, and what came for callers that had given up is given back.
+     *
+     * @throws OutcomeUnknownException if that failed. On an I/O thread, which cannot wait, it is logged instead.
      */
     @Override
     public void close() {

@@ -52,6 +52,59 @@ class ClosingTest {
     }
 
     @Test
+    void aNamedClientWithdrawsATakeThatItGaveUpAndSaysIfItWasServed() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var take = ada.queue("jobs").takeAsync();
+        Received original = cluster.next();
+        take.cancel(false);
+        ada.close();
+        Received withdrawal = cluster.next();
+        assertThat(withdrawal.call().view().isWithdrawal()).isTrue();
+        assertThat(withdrawal.call().identity()).isEqualTo(original.call().identity());
+        withdrawal.answer("job");
+        cluster.assertNothingSent();
+        assertThat(cluster.reported).singleElement().asString().contains("jobs", "only a rerun");
+    }
+
+    @Test
+    void aTakeThatWasRepeatedIsNotWithdrawn() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var take = ada.step("first").queue("jobs").takeAsync();
+        cluster.next();
+        take.cancel(false);
+        take = ada.step("first").queue("jobs").takeAsync();
+        cluster.next().answer("job");
+        assertThat(take).isCompletedWithValue("job");
+        ada.close();
+        cluster.assertNothingSent();
+        assertThat(cluster.reported).isEmpty();
+    }
+
+    @Test
+    void anItemInHandIsOfferedForLongerAndItsLossIsReported() {
+        var take = muster.queue("jobs").takeAsync();
+        Received original = cluster.next();
+        take.cancel(false);
+        original.answer("job");
+        muster.close();
+        Received put = cluster.next();
+        cluster.run(10_000);
+        assertThat(cluster.reported).isEmpty();
+        put.refuse(Status.NO_ROOM);
+        assertThat(cluster.reported).singleElement().asString().contains("jobs", "may be lost");
+    }
+
+    @Test
+    void aWithdrawalThatNobodyAnswersOrWaitsForIsReported() {
+        var take = muster.queue("jobs").takeAsync();
+        cluster.next();
+        take.cancel(false);
+        muster.close();
+        cluster.run(2000);
+        assertThat(cluster.reported).singleElement().asString().contains("could not be withdrawn");
+    }
+
+    @Test
     void closingEndsThoughNobodyAnswers() {
         var take = muster.queue("jobs").takeAsync();
         cluster.next();

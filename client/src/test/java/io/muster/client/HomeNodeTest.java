@@ -359,4 +359,24 @@ class HomeNodeTest {
         home.listener.drained();
         assertThat(cluster.next().call().view().name()).hasToString("b");
     }
+
+    @Test
+    void aWaitEndsOnceTheNodesHaveRefusedItsTokenForLong() {
+        var wait =
+                ScriptedCluster.threeNodes().build(cluster).barrier("step", 2).awaitAsync();
+        ScriptedCluster.Connection first = cluster.next().connection();
+        byte[] denial = NodeFrames.goodbye(Status.DENIED.result("unknown token"));
+        cluster.greetings.put("a:1", denial);
+        cluster.down.addAll(List.of("b:1", "c:1"));
+        first.breakOff();
+        cluster.run(60_000);
+        assertThat(wait).as("one node may merely be set up wrongly").isNotDone();
+
+        cluster.down.remove("b:1");
+        cluster.greetings.put("b:1", denial);
+        cluster.run(30_000);
+        assertThat(ScriptedCluster.failureOf(wait))
+                .isInstanceOf(OutcomeUnknownException.class)
+                .hasMessageContaining("unknown token");
+    }
 }

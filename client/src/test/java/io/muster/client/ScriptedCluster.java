@@ -28,6 +28,7 @@ final class ScriptedCluster implements Environment {
     private static final long MILLIS = 1_000_000;
 
     final List<Connection> connections = new ArrayList<>();
+    final List<MusterException> reported = new ArrayList<>();
     final Set<String> silent = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, byte[]> greetings = new HashMap<>();
@@ -209,6 +210,11 @@ final class ScriptedCluster implements Environment {
     @Override
     public void wakeAt(long nanos, Runnable tick) {
         events.add(new Event(nanos, order++, tick));
+    }
+
+    @Override
+    public void report(MusterException failure) {
+        reported.add(failure);
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Position;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +117,13 @@ final class Call {
 
     boolean isNamed() {
         return identity == Identity.PROGRAM_ORDER || identity == Identity.EXPLICIT;
+    }
+
+    /** Equal for all copies of one named call. */
+    Object place() {
+        return identity == Identity.PROGRAM_ORDER
+                ? positions
+                : step == null ? sequence : HexFormat.of().formatHex(step);
     }
 
     void forgetIdentity() {

@@ -4,6 +4,7 @@ import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
+import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.CallHeader;
@@ -26,9 +27,6 @@ public final class Engine {
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
 
-    /** How long closing waits for withdrawals: enough for a failover. After it, an unnamed client's leases lapse. */
-    private static final long CLOSING_LIMIT = 2 * SECONDS;
-
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
     private static final long UNKNOWN_NAMESPACE = -1;
 
@@ -46,8 +44,8 @@ public final class Engine {
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
     private long tickAt = NEVER;
-    private long closeBy = NEVER;
-    private @Nullable CompletableFuture<?> closed;
+    private @Nullable CompletableFuture<@Nullable MusterException> closed;
+    private @Nullable MusterException leftOver;
 
     /** One turn's input. */
     interface Action {
@@ -89,19 +87,26 @@ public final class Engine {
         return withdrawn[0];
     }
 
-    /** Blocks while calls are being withdrawn, if this thread may. */
+    /** Blocks while calls are being withdrawn, and throws if something is left over. A thread that may not, logs that. */
     public void close() {
-        CompletableFuture<?>[] done = {CompletableFuture.completedFuture(null)};
+        CompletableFuture<@Nullable MusterException> mine = new CompletableFuture<>();
         turn(now -> {
-            if (finalRefusal == null && closeBy == NEVER) {
-                closeBy = now + CLOSING_LIMIT;
-                closed = new CompletableFuture<>();
-                ledger.close();
+            if (finalRefusal == null && closed == null) {
+                closed = mine;
+                ledger.close(now);
+            } else if (closed == null) {
+                mine.complete(null);
+            } else {
+                var unused = closed.thenRun(() -> mine.complete(null));
             }
-            done[0] = Objects.requireNonNullElse(closed, done[0]);
         });
-        if (environment.mayBlock()) {
-            done[0].join(); // An interrupt is what often brings a thread here.
+        if (!environment.mayBlock()) {
+            var unused = mine.thenAccept(failure -> Optional.ofNullable(failure).ifPresent(environment::report));
+            return;
+        }
+        MusterException failure = mine.join(); // An interrupt is what often brings a thread here.
+        if (failure != null) {
+            throw failure;
         }
     }
 
@@ -148,11 +153,11 @@ public final class Engine {
     void turn(Action action) {
         List<Request<?>> finished;
         CompletableFuture<?> freed = null;
-        CompletableFuture<?> ended;
+        CompletableFuture<@Nullable MusterException> ended;
         synchronized (this) {
             long now = environment.nanoTime();
             action.run(now);
-            if (finalRefusal == null && closeBy != NEVER && (calls.size() == 0 || now >= closeBy)) {
+            if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= ledger.closing.limit())) {
                 finishClosing(now);
             }
             if (finalRefusal == null) {
@@ -177,7 +182,7 @@ public final class Engine {
             }
         }
         if (ended != null) {
-            ended.complete(null);
+            ended.complete(leftOver);
         }
     }
 
@@ -220,6 +225,11 @@ public final class Engine {
         home.close();
     }
 
+    /** The client goes on, since its credentials may yet be replaced, but no call waits for that. */
+    void onLockedOut(String why) {
+        ledger.failAll(why);
+    }
+
     void onClusterGone(String why) {
         ledger.failAll(why);
         refuseAll(Status.NO_NAMESPACE, why);
@@ -227,13 +237,14 @@ public final class Engine {
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
+        leftOver = ledger.closing.failure(home.describe());
         ledger.failAll("the client was closed");
         home.close();
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
     private void admit(Request<?> request, long now) {
-        if (finalRefusal != null || closeBy != NEVER) {
+        if (finalRefusal != null || closed != null) {
             request.failure = ledger.refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
         }
         if (namespace == UNKNOWN_NAMESPACE && request.failure == null && namespaceLookup == null) {
@@ -307,7 +318,7 @@ public final class Engine {
                 channel.askForRoom(bulk.mostFrameBytes());
             }
         }
-        due = Math.min(Math.min(due, closeBy), Math.min(home.silenceDue(), calls.due()));
+        due = Math.min(Math.min(due, ledger.closing.limit()), Math.min(home.silenceDue(), calls.due()));
         if (due < tickAt) {
             tickAt = due;
             environment.wakeAt(due, () -> turn(this::tick));

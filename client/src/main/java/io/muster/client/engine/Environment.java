@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.client.MusterException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -37,6 +38,9 @@ public interface Environment {
     default Suspects suspects() {
         return new Suspects();
     }
+
+    /** Takes a failure that no caller is waiting for. */
+    default void report(MusterException failure) {}
 
     /** Whether the current thread can wait for a reply without holding it up. */
     default boolean mayBlock() {

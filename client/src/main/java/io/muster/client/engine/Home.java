@@ -28,6 +28,9 @@ final class Home {
     /** How long a move that is not urgent waits for a moment when no call would have to be sent again. */
     private static final long QUIET_MOVE_LIMIT = 200 * MILLIS;
 
+    /** Long enough for a new token or certificate to reach the nodes and the client's own files. */
+    private static final long LOCKED_OUT_AFTER = 15 * SECONDS;
+
     private static final int MAX_ATTEMPTS = 3;
     private static final int IDLE_TRIES = 3;
 
@@ -45,6 +48,11 @@ final class Home {
     private @Nullable Channel current;
     private @Nullable String clusterId;
     private String foreignWelcome = "";
+
+    /** The first node to refuse the client's credentials since it was last welcomed. */
+    private @Nullable String deniedBy;
+
+    private long deniedAt;
     private boolean everWelcomed;
     private boolean toldToMove;
     private int setbacks;
@@ -144,6 +152,7 @@ final class Home {
             return;
         }
         clusterId = welcome.clusterId();
+        deniedBy = null;
         channel.id = welcome.id();
         channel.welcomedAt = now;
         channel.setClusterTime(welcome.clusterTime(), now);
@@ -169,11 +178,19 @@ final class Home {
         }
     }
 
-    /** A refusal from the first node is the user's mistake, and final. Later it is that one node's. */
+    /** A refusal from the first node is the user's mistake, and final. Later it is that one node's, unless it lasts and another agrees. */
     void refused(Channel channel, Status status, String message, long now) {
         failed(channel, message, now);
         if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
             engine.refuseAll(status, lastProblem);
+        } else if (status == Status.DENIED && current == null) {
+            if (deniedBy == null) {
+                deniedBy = channel.address;
+                deniedAt = now;
+            } else if (now >= deniedAt + LOCKED_OUT_AFTER
+                    && !(deniedBy.equals(channel.address) && addresses.hasChoice())) {
+                engine.onLockedOut("the nodes no longer let this client in (" + lastProblem + ")");
+            }
         }
     }
 

@@ -19,6 +19,7 @@ final class Ledger {
     static final Duration USUAL_DEADLINE = Duration.ofSeconds(30);
 
     final ProgramOrder program;
+    final Closing closing;
     private final long defaultDeadline;
     private final Calls calls;
     private final AbandonedWaits abandoned = new AbandonedWaits();
@@ -27,12 +28,11 @@ final class Ledger {
     /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
     private boolean leftInDoubt;
 
-    private boolean closing;
-
     Ledger(Settings settings, Calls calls) {
         program = new ProgramOrder(settings.clientName());
         defaultDeadline = Time.nanos(Objects.requireNonNullElse(settings.deadline(), USUAL_DEADLINE));
         this.calls = calls;
+        closing = new Closing(calls, abandoned, defaultDeadline);
     }
 
     void begin(Request<?> request, long now) {
@@ -86,6 +86,7 @@ final class Ledger {
         request.detachFrom(call);
         boolean resumable = call.identity == Identity.GENERATED && call.kind.waits();
         leftInDoubt |= resumable || call.isNamed();
+        closing.gaveUp(call);
         Confirmation confirmation = call.confirmation;
         if (confirmation != null) {
             call.confirmation = confirmation.question.confirmation = null;
@@ -117,24 +118,13 @@ final class Ledger {
     }
 
     /** Ends every call but those that could yet take something, which are withdrawn, and gives back what nobody collected. */
-    void close() {
+    void close(long now) {
         for (Call call : calls.all()) {
             if (call.request != null && (call.confirmation != null || !call.mayTake())) {
                 fail(call.request, "the client was closed");
             }
         }
-        List<Call> left = calls.all();
-        // The last goes first, or its turn for a semaphore's permits could come as those before it leave.
-        for (int i = left.size() - 1; i >= 0; i--) {
-            Call call = left.get(i);
-            if (call.mayTake()) {
-                calls.withdraw(call);
-            } else {
-                calls.remove(call);
-            }
-        }
-        closing = true;
-        abandoned.giveBack().forEach(calls::add);
+        closing.begin(now);
     }
 
     void failAll(String why) {
@@ -171,9 +161,7 @@ final class Ledger {
         call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
         boolean unconfirmed = call.request != null && Confirmation.isNeeded(call, result);
         settle(call, unconfirmed ? new Result(Status.NO_ANSWER, null, "the client was closed") : result);
-        if (closing) {
-            abandoned.giveBack().forEach(calls::add);
-        }
+        closing.giveBack();
     }
 
     /** Nobody wants this call of a generated id any more, so it must not be left waiting in its object. */
@@ -234,6 +222,7 @@ final class Ledger {
     }
 
     private void settle(Call call, Result result) {
+        closing.answered(call, result);
         if (result.status() == Status.OK && call.payload.advance(result.value())) {
             return;
         }

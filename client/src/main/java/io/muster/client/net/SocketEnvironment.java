@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import io.muster.client.MusterException;
 import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.client.engine.Suspects;
@@ -57,6 +58,11 @@ public final class SocketEnvironment implements Environment {
     @Override
     public Suspects suspects() {
         return SUSPECTS;
+    }
+
+    @Override
+    public void report(MusterException failure) {
+        System.getLogger("io.muster.client").log(System.Logger.Level.WARNING, failure.getMessage());
     }
 
     @Override
