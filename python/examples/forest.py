@@ -39,11 +39,14 @@ def grow(index: int) -> tuple[DecisionTreeClassifier, NDArray[numpy.int32]]:
 
 def work(run: str, trees: int) -> None:
     """A whole worker. It has no code for failures: each tree counts once, whoever grows it and however often."""
+
+    def add_tree(task: muster.Task) -> None:
+        tree, votes = grow(task.index)
+        task.map("forest").set(str(task.index), pickle.dumps(tree))
+        task.map("out-of-bag").merge("votes", votes)
+
     with muster.Client(namespace=run) as client:
-        for task in client.tasks("trees", count=trees, lease=3):
-            tree, votes = grow(task.index)
-            task.map("forest").set(str(task.index), pickle.dumps(tree))
-            task.map("out-of-bag").merge("votes", votes)
+        client.tasks("trees", count=trees, lease=3).run(add_tree)
 
 
 def run_fleet(client: muster.Client, run: str, trees: int, workers: int, kills: int) -> int:

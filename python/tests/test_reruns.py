@@ -152,9 +152,10 @@ def test_a_run_that_finishes_a_set_of_tasks_does_not_get_the_reads_of_one_that_l
     def work(leaves):
         with worker(run) as me:
             for task in me.tasks("level", 3):
-                task.counter("total").add()
-                if leaves:
-                    task.leave()
+                with task:
+                    task.counter("total").add()
+                    if leaves:
+                        task.leave()
             me.counter("finished").add()
             return me.counter("total").get()
 

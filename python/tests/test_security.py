@@ -80,7 +80,8 @@ def test_a_run_token_reaches_only_its_namespace(secured, worker):
             assert run.counter("confined").add() == 1
             assert driver.counter("confined").get() == 0
             for task in run.tasks("work", 2):
-                task.counter("confined").add()
+                with task:
+                    task.counter("confined").add()
             assert run.counter("confined").get() == 3
             with fails_with(muster.DidNotHappenError, muster.Status.DENIED):
                 run.namespaces.drop(other)

@@ -1,6 +1,5 @@
 import asyncio
 import json
-import pickle
 import signal
 import time
 from array import array
@@ -17,20 +16,23 @@ STUCK_WORKER = """
 import sys, time, muster
 with muster.Client(namespace=sys.argv[1]) as client:
     for task in client.tasks("t", 1, lease=0.3, holder="stuck"):
-        task.map("stats").merge("sum", 100)
-        task.counter("other").add()
-        print(flush=True)
-        time.sleep(0.5)
+        with task:
+            task.map("stats").merge("sum", 100)
+            task.counter("other").add()
+            print(flush=True)
+            time.sleep(0.5)
 """
 
 
 def test_workers_share_the_tasks_and_each_counts_once(client, run):
+    def body(task):
+        task.map("stats").merge("sum", array("q", [1, task.index]))
+        task.allreduce("all", 40, "max").contribute(0, task.index)
+        task.queue("seen").put(task.index)
+
     def work(name):
         with muster.Client(namespace=run, name=name) as worker:
-            for task in worker.tasks("t", 40, batch=3):
-                task.map("stats").merge("sum", array("q", [1, task.index]))
-                task.allreduce("all", 40, "max").contribute(0, task.index)
-                task.queue("seen").put(task.index)
+            worker.tasks("t", 40, batch=3).run(body)
             return worker.map("stats").get("sum").tolist()
 
     with ThreadPoolExecutor() as pool:
@@ -45,7 +47,8 @@ def test_a_frozen_worker_that_wakes_after_its_task_was_redone_changes_nothing(cl
     stuck.send_signal(signal.SIGSTOP)
     try:
         for task in client.tasks("t", 1):
-            task.map("stats").merge("sum", 1)
+            with task:
+                task.map("stats").merge("sum", 1)
     finally:
         stuck.send_signal(signal.SIGCONT)
     output_of(stuck)
@@ -55,26 +58,12 @@ def test_a_frozen_worker_that_wakes_after_its_task_was_redone_changes_nothing(cl
 
 def test_a_live_worker_keeps_its_lease_by_itself(client):
     tasks = client.tasks("t", 1, lease=1.5, holder="ada")
-    for _ in tasks:
-        eventually(lambda: time.sleep(0.1) or tasks.status()["outstanding"][0]["millis"] > 1600)
-        assert [(held["state"], held["holders"]) for held in tasks.status()["outstanding"]] == [("running", ["ada"])]
-
-
-def test_a_loop_that_is_left_gives_its_task_back_unless_it_leaves_after_it(client, caplog):
-    tasks = client.tasks("t", 2, lease=600)
     for task in tasks:
-        task.counter("c").add(100)
-        break
-    assert "task.leave()" in caplog.text
-    with pytest.raises(RuntimeError, match="has ended"):
-        task.counter("c").add()
-    with pytest.raises(TypeError, match=r"pass task\.index"):
-        pickle.dumps(task)
-    for done in (1, 2):
-        for task in tasks:
-            task.counter("c").add()
-            task.leave()
-        assert (tasks.status()["done"], client.counter("c").get()) == (done, done)
+        with task:
+            eventually(lambda: time.sleep(0.1) or tasks.status()["outstanding"][0]["millis"] > 1600)
+            assert [(held["state"], held["holders"]) for held in tasks.status()["outstanding"]] == [
+                ("running", ["ada"])
+            ]
 
 
 def test_a_named_workers_rerun_never_reads_what_an_earlier_task_or_level_read(run, client):
@@ -85,57 +74,12 @@ def test_a_named_workers_rerun_never_reads_what_an_earlier_task_or_level_read(ru
             for level in range(levels):
                 client.value("weights").set(10**level)
                 for task in ada.tasks(f"level-{level}", 2):
-                    task.counter("sum").add(ada.value("weights").get())
+                    with task:
+                        task.counter("sum").add(ada.value("weights").get())
             return ada.counter("sum").get(), ada.counter("runs").add()
 
     assert work(1, peeks=True) == work(1, peeks=False) == (2, 1)
     assert work(2, peeks=False) == (22, 1)
-
-
-def passed_on(tasks):
-    yield from tasks
-
-
-@pytest.mark.parametrize(
-    "wrap", [iter, enumerate, passed_on, lambda tasks: (task for task in tasks), lambda tasks: zip(tasks, "abc")]
-)
-def test_a_kept_iterator_is_refused_before_it_holds_a_task(client, wrap):
-    kept = wrap(client.tasks("t", 2))
-    with pytest.raises(RuntimeError, match="`for` statement"):  # noqa: PT012
-        for _ in enumerate(kept):
-            pytest.fail("it was given a task")
-    assert client.tasks("t", 2).status()["count"] == 0
-
-
-def test_tasks_are_not_finished_by_being_collected_or_stepped_through(client):
-    for misuse in (lambda tasks: list(tasks), lambda tasks: next(iter(tasks))):
-        with pytest.raises(RuntimeError, match="`for` statement"):
-            misuse(client.tasks("t", 2))
-
-
-def test_a_wrapper_in_the_for_statement_drops_the_task_that_threw(client):
-    def work(task, fails):
-        task.counter("c").add(100 if fails else 1)
-        if fails:
-            task.call("queue", "q", "take")
-
-    def numbered(fails):
-        tasks = client.tasks("numbered", 2, lease=600)
-        for _, task in enumerate(tasks):
-            work(task, fails)
-
-    def generated(fails):
-        for task in passed_on(client.tasks("generated", 2, lease=600)):
-            work(task, fails)
-
-    def comprehended(fails):
-        return [work(task, fails) for task in client.tasks("comprehended", 2, lease=600)]
-
-    for loop in (numbered, generated, comprehended):
-        with pytest.raises(ValueError, match="cannot wait"):
-            loop(fails=True)
-        loop(fails=False)
-    assert client.counter("c").get() == 6
 
 
 def test_another_threads_changes_still_count_once_during_a_loop_and_its_reads_are_fresh(run, client):
@@ -143,30 +87,34 @@ def test_another_threads_changes_still_count_once_during_a_loop_and_its_reads_ar
         client.value("weights").set(level)
         with muster.Client(namespace=run, name="ada") as ada, ThreadPoolExecutor(1) as other:
             other.submit(int).result()
-            for _ in ada.tasks(f"level-{level}", 1):
-                assert other.submit(ada.value("weights").get).result() == level
-                assert other.submit(ada.counter("once").add).result() == 1
-                assert ada.counter("each attempt").add() == level + 1
+            for task in ada.tasks(f"level-{level}", 1):
+                with task:
+                    assert other.submit(ada.value("weights").get).result() == level
+                    assert other.submit(ada.counter("once").add).result() == 1
+                    assert ada.counter("each attempt").add() == level + 1
 
 
 def test_a_commit_outlasts_the_default_deadline(run, client):
     with muster.Client(namespace=run, deadline=1e-6) as hasty:
         for task in hasty.tasks("t", 2, batch=2):
-            task.counter("c").add()
+            with task:
+                task.counter("c").add()
     assert client.counter("c").get() == 2
 
 
 def test_a_task_may_write_more_than_one_chain_holds(client):
     for task in client.tasks("t", 1):
-        for _ in range(1030):
-            task.counter("{t}c").add()
+        with task:
+            for _ in range(1030):
+                task.counter("{t}c").add()
     assert client.counter("{t}c").get() == 1030
 
 
 def test_a_refused_write_fails_everybody_with_its_cause(client):
     def work():
         for task in client.tasks("t", 2):
-            task.map("stats").merge("k", array("q", [1] * (task.index + 1)))
+            with task:
+                task.map("stats").merge("k", array("q", [1] * (task.index + 1)))
 
     with fails_with(ChainBrokenError, Status.BAD_ARGUMENT):
         work()
@@ -177,7 +125,8 @@ def test_a_refused_write_fails_everybody_with_its_cause(client):
 def test_a_worker_that_starts_after_its_set_was_deleted_does_not_redo_it(client):
     def work():
         for task in client.tasks("t", 3):
-            task.counter("c").add()
+            with task:
+                task.counter("c").add()
 
     work()
     assert [client.tasks("t", 3).delete() for _ in range(2)] == [True, False]
@@ -189,7 +138,8 @@ def test_a_worker_that_starts_after_its_set_was_deleted_does_not_redo_it(client)
 def test_coroutines_do_tasks_and_allreduce(run):
     async def work(client, party):
         async for task in client.tasks("t", 20):
-            task.counter("c").add()
+            async with task:
+                task.counter("c").add()
         done = await client.counter("c").get()
         return await client.allreduce("a", 3).reduce(party, 0, done + party)
 
@@ -203,24 +153,12 @@ def test_coroutines_do_tasks_and_allreduce(run):
 def test_a_named_coroutine_is_back_in_program_order_straight_after_a_break(run):
     async def main():
         async with muster.AsyncClient(namespace=run, name="ada") as ada:
-            async for _ in ada.tasks("t", 2):
-                break
+            async for task in ada.tasks("t", 2):
+                async with task:
+                    break
             return await ada.counter("c").add()
 
     assert [asyncio.run(main()) for _ in range(2)] == [1, 1]
-
-
-def test_a_kept_asynchronous_iterator_is_refused(run):
-    async def main():
-        async with muster.AsyncClient(namespace=run) as client:
-            assert [task.index async for task in client.tasks("direct", 2)] == [0, 1]
-            kept = client.tasks("t", 2).__aiter__()
-            async for _ in kept:
-                pytest.fail("it was given a task")
-
-    with pytest.raises(RuntimeError, match="`for` statement") as refusal:
-        asyncio.run(main())
-    assert any("in kept" in str(entry.statement) for entry in refusal.traceback)
 
 
 def test_the_example_forest_is_right_though_its_workers_are_killed(run):

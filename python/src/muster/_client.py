@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import sys
 from collections.abc import Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager
 
@@ -14,7 +13,6 @@ from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, host_and_port, numpy_finder
 from ._errors import MusterError
 from ._followed_file import Followed
-from ._for_statement import place_of
 from ._handle import Asyncio, Blocking, Form, Handle, checked_deadline, millis, remote, with_wait_limit
 from ._namespaces import Namespace, Namespaces
 from ._objects import Objects
@@ -123,7 +121,7 @@ class BaseClient(Objects[Form]):
         """
         holder = holder or self._session.driver().engine.settings.client_name or ""
         terms = Terms(count, millis(lease) or 0, batch, duplicates, holder)
-        return Tasks(self, name, terms, isinstance(self, Client), place_of(sys._getframe(1)))
+        return Tasks(self, name, terms, isinstance(self, Client))
 
     @remote
     def ready(self) -> Request[None]:

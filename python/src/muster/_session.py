@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import os
 from _thread import allocate_lock
+from contextlib import AbstractContextManager, closing, nullcontext
 
 from ._engine.engine import Engine
 from ._typing import TYPE_CHECKING, Any, NamedTuple
@@ -14,6 +15,7 @@ if TYPE_CHECKING:
     from ._engine.request import Request
     from ._engine.settings import Settings
     from ._net.driver import Driver
+    from ._renewals import Renewals
     from ._wire.frames import Result
 
 #: A pool's worker unpickles a client again for each task. Its latest copies are kept, to use their connections again.
@@ -30,6 +32,7 @@ class Session:
     def __init__(self, driver: Driver, origin: bytes | None = None) -> None:
         self._driver = driver
         self._origin = origin or os.urandom(16)
+        self._renewals: Renewals | None = None
 
     def __reduce__(self) -> tuple[object, ...]:
         return copy_from, (blueprint_of(self._origin, self.driver()),)
@@ -41,6 +44,22 @@ class Session:
 
     def run(self, request: Request[Any]) -> Any:
         return self.driver().run(request)
+
+    def spare_driver(self) -> AbstractContextManager[Driver]:
+        """A blocking driver with a connection of its own, which needs no event loop and outlives the client."""
+        from ._net.blocking import BlockingDriver
+
+        driver = self.driver()
+        engine = driver.engine.successor()
+        engine.refusal = None
+        return closing(BlockingDriver(engine, driver.tls))
+
+    def renewals(self, blocking: bool) -> Renewals:
+        if self._renewals is None or self._renewals.pid != os.getpid():
+            from ._renewals import Renewals
+
+            self._renewals = Renewals((lambda: nullcontext(self.driver())) if blocking else self.spare_driver)
+        return self._renewals
 
 
 class Blueprint(NamedTuple):

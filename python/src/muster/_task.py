@@ -3,20 +3,25 @@
 from __future__ import annotations
 
 import os
-from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Generator, Mapping
 
-from ._engine.request import Options, Request
+from ._engine.request import Request
 from ._errors import DidNotHappenError, Status
 from ._handle import given
 from ._objects import Merge
-from ._typing import TYPE_CHECKING, Any, NamedTuple
-from ._wire import frames
+from ._task_worker import MAX_WRITES, Write, write
+from ._typing import TYPE_CHECKING, Any, Literal, Protocol
 
 if TYPE_CHECKING:
     from typing import NoReturn
 
-MAX_WRITES = 1 << 16
+FORM = """Write `client.tasks(...).run(body)`, or:
+
+    for task in client.tasks(...):
+        with task:
+            ...
+
+With an AsyncClient, write `await`, or `async for` and `async with`."""
 #: The cluster itself refuses a wait in a deployed type.
 _WAITS = {
     "value": ("await",),
@@ -29,47 +34,32 @@ _WAITS = {
 }
 
 
-class Link(NamedTuple):
-    """A call of a task's chain, with the number that every attempt gives it."""
+class Owner(Protocol):
+    """What a task needs of its loop."""
 
-    request: Request[Any]
-    number: int
-    floor: int = 0
+    blocking: bool
 
-
-def encoded(type_name: str, name: str, method: str, *arguments: object) -> Request[Any]:
-    return Request("change", Options(), frames.operation(frames.target(type_name, name), method, arguments))
-
-
-class _Write(NamedTuple):
-    name: str
-    method: str
-    #: A map's key, an allreduce's round, or empty.
-    key: str
-    is_sum: bool
-    request: Request[Any]
-
-
-def _is_sum(type_name: str, method: str, arguments: tuple[object, ...]) -> bool:
-    """The order of such writes cannot matter."""
-    if type_name == "map" and method in ("merge", "merge-all"):
-        return not arguments or not isinstance(arguments[-1], str) or arguments[-1] == "sum"
-    return (type_name, method) in (("counter", "add"), ("allreduce", "contribute"))
+    def enter(self, task: Task) -> None: ...
+    def end(self, task: Task, error: BaseException | None) -> Generator[Request[Any], Any, None]: ...
+    def lost_write(self, reason: str) -> None: ...
+    def drive(self, steps: Generator[Request[Any], Any, None]) -> None: ...
+    async def drive_async(self, steps: Generator[Request[Any], Any, None]) -> None: ...
 
 
 class Task:
-    """Its writes are made when the loop asks for the next task, and only if no other attempt got there first.
+    """Its writes are made when its body or `with` block ends, and only if no other attempt got there first.
 
     So they have no results, and the task does not see them. Read through the client.
     """
 
-    def __init__(self, index: int) -> None:
+    def __init__(self, index: int, loop: Owner) -> None:
         #: The task's number, from 0.
         self.index = index
+        self._loop = loop
+        self._pid = os.getpid()
+        self._state: Literal["new", "open", "finishing", "finished", "failing", "failed"] = "new"
         self._is_last = False
-        self._writes: list[_Write] = []
-        #: The process in which it can still be written to.
-        self._open_in: int | None = os.getpid()
+        self._writes: list[Write] = []
 
     def __repr__(self) -> str:
         return f"<muster task {self.index}>"
@@ -77,8 +67,26 @@ class Task:
     def __reduce__(self) -> NoReturn:
         raise TypeError("a task's writes would be lost in another process: pass task.index, and write the result here")
 
+    def __enter__(self) -> Task:
+        if not self._loop.blocking:
+            raise TypeError("enter an AsyncClient's task with `async with task:`")
+        self._loop.enter(self)
+        return self
+
+    def __exit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        self._loop.drive(self._loop.end(self, error))
+
+    async def __aenter__(self) -> Task:
+        if self._loop.blocking:
+            raise TypeError("enter a Client's task with `with task:`")
+        self._loop.enter(self)
+        return self
+
+    async def __aexit__(self, _kind: object, error: BaseException | None, _traceback: object) -> None:
+        await self._loop.drive_async(self._loop.end(self, error))
+
     def leave(self) -> None:
-        """Ends the loop once this task has finished, without waiting for the others. `break` would drop the task."""
+        """Makes this task the worker's last: the run or loop then ends, without waiting for the other tasks."""
         self._is_last = True
 
     def map(self, name: str) -> MapWriter:
@@ -103,39 +111,23 @@ class Task:
             raise ValueError(f"a task cannot call the system's type {type}")
         if method in _WAITS.get(type, ()):
             raise ValueError(f"a task's writes cannot wait, as {method} may: call it through the client")
-        key = ""
-        if type == "allreduce" and len(arguments) > 2:
-            key = str(arguments[2])
-        elif type == "map" and arguments and isinstance(arguments[0], str):
-            key = arguments[0]
         if len(self._writes) >= MAX_WRITES:
             raise DidNotHappenError(Status.TOO_LARGE, f"a task makes {MAX_WRITES} writes at most: use merge_all")
-        self._writes.append(
-            _Write(name, method, key, _is_sum(type, method, arguments), encoded(type, name, method, *arguments))
-        )
-        # Checked last, so that a write from another thread is either taken or refused.
-        if self._open_in != os.getpid():
-            raise RuntimeError(f"task {self.index} has ended here: make its writes in the body of the loop")
+        added = write(type, name, method, arguments)
+        self._require_open(name)
+        self._writes.append(added)
+        self._require_open(name)  # Again, so that a write from another thread is either taken or refused.
 
-    def _end(self) -> tuple[list[str], list[Link]]:
-        """Returns what attempts must agree on to finish one another's writes, and the writes.
-
-        They are numbered by what they touch, so that attempts match whatever their order. An object's only write
-        matches whatever its key.
-        """
-        self._open_in = None
-        writes = list(self._writes)
-        self._writes.clear()
-        writes_to = Counter(write.name for write in writes)
-        # In the Java client's order.
-        ranked = sorted(range(len(writes)), key=lambda at: [text.encode("utf-16-be") for text in writes[at][:3]])
-        plan: list[str] = []
-        for name, method, key, *_ in (writes[at] for at in ranked):
-            plan += (name, method, key if writes_to[name] > 1 else "")
-        for write, following in zip(writes, writes[1:]):
-            write.request.beside_next = write.is_sum and following.is_sum
-        numbers = {at: 1 + self.index * MAX_WRITES + rank for rank, at in enumerate(ranked)}
-        return plan, [Link(write.request, numbers[at]) for at, write in enumerate(writes)]
+    def _require_open(self, name: str) -> None:
+        state = self._state
+        if state == "open" and self._pid == os.getpid():
+            return
+        if state in ("new", "failing", "failed"):
+            raise RuntimeError(f"task {self.index} wrote to {name} outside its block. {FORM}")
+        when = "in a forked child" if state == "open" else "after its body had ended"
+        reason = f"task {self.index} wrote to {name} {when}, so the write was lost"
+        self._loop.lost_write(reason)
+        raise RuntimeError(f"{reason}. {FORM}")
 
 
 class Writer:

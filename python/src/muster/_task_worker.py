@@ -1,4 +1,4 @@
-"""One worker's way through a set of tasks. It says what to send, and its caller sends that, blocking or not."""
+"""The calls that one worker makes to a set of tasks. It says what to send, and its caller sends that."""
 
 from __future__ import annotations
 
@@ -7,13 +7,12 @@ from array import array
 from collections.abc import Generator, Iterator
 from contextlib import suppress
 
-from ._engine.program import ProgramOrder
 from ._engine.request import Kind, Options, Request
 from ._errors import ChainBrokenError, DidNotHappenError, MusterError, Status
-from ._task import Link, Task, encoded
 from ._typing import Any, NamedTuple
-from ._wire import primitives
+from ._wire import frames, primitives
 
+MAX_WRITES = 1 << 16
 _FIRST_NUMBER_OF_ATTEMPTS = 1 << 48
 #: As number and floor of a call that only frees a finished set's records.
 _FORGET = (1 << 63) - 1
@@ -32,46 +31,120 @@ class Terms(NamedTuple):
     holder: str
 
 
-class Worker:
-    """Each task ends in one chain: commit, its writes, and finish with a claim of the next."""
+class Link(NamedTuple):
+    """A call of a task's chain, with the number that every attempt gives it."""
 
-    def __init__(self, name: str, terms: Terms, options: Options, program: ProgramOrder) -> None:
+    request: Request[Any]
+    number: int
+    floor: int = 0
+
+
+class Write(NamedTuple):
+    name: str
+    method: str
+    #: A map's key, an allreduce's round, or empty.
+    key: str
+    #: The order of such writes cannot matter.
+    is_sum: bool
+    request: Request[Any]
+
+
+def write(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> Write:
+    """Encodes a write at once, since the body may go on to change its arrays."""
+    key = ""
+    if type_name == "allreduce" and len(arguments) > 2:
+        key = str(arguments[2])
+    elif type_name == "map" and arguments and isinstance(arguments[0], str):
+        key = arguments[0]
+    if type_name == "map" and method in ("merge", "merge-all"):
+        is_sum = not arguments or not isinstance(arguments[-1], str) or arguments[-1] == "sum"
+    else:
+        is_sum = (type_name, method) in (("counter", "add"), ("allreduce", "contribute"))
+    return Write(name, method, key, is_sum, _encoded(type_name, name, method, *arguments))
+
+
+class Worker:
+    """A task finishes in one chain: commit, its writes, and finish with perhaps a claim of the next."""
+
+    def __init__(self, name: str, terms: Terms, options: Options) -> None:
+        self.all_done = False
+        #: Seconds between renewals.
+        self.period = terms.lease_millis / 3000
+        #: What a driver sends to wait for the whole set.
+        self.wait_operation = _encoded("tasks", name, "await", terms.count_of_tasks).operation
         self._name = name
         self._terms = terms
         self._claim = (terms.holder, terms.lease_millis, terms.batch)
         self._options = options._replace(step=None, sequence=0)
-        self._program = program
-        self._loop: object = None
-        self._all_done = False
         self._id = 0
-        #: The leases and tasks that it has yet to finish. Never changed in place, as renewals read it.
+        #: The leases and tasks that it has yet to end. Never changed in place, as renewals read it.
         self._held: tuple[tuple[int, int], ...] = ()
+        #: The one that is ending. It is renewed but never given back, since its writes may be under way.
+        self._ending: tuple[tuple[int, int], ...] = ()
         self._lapsed_up_to = 0
-        self._current: Task | None = None
-        #: Seconds between renewals.
-        self.period = terms.lease_millis / 3000
 
-    def steps(self) -> Generator[Request[Any] | Task, Any, None]:
-        """Yields tasks to do, and requests, whose results or errors must be sent back."""
-        self._loop = self._program.begin_tasks()
-        left = False
-        while not (self._all_done or left):
-            if self._held:
-                task = self._current = Task(self._held[0][1])
-                yield task
-                self._current = None
-                yield from self._finish(task)
-                left = task._is_last
-            elif self._id:
+    def next_index(self) -> Generator[Request[Any], Any, int | None]:
+        """Returns the first task that it holds, after claiming if need be, or None if all are done."""
+        while not (self.all_done or self._held):
+            if self._id:
                 self._take((yield self._request("wait", "claim", self._id, *self._claim)))
             else:
                 nonce = int.from_bytes(os.urandom(8), "little", signed=True)
                 terms = (self._terms.count_of_tasks, nonce, self._terms.duplicates)
                 self._take((yield self._request("wait", "join", *terms, *self._claim)))
+        return None if self.all_done else self._held[0][1]
+
+    def begin_ending(self) -> None:
+        """Sets the first task aside for `finish` or `fail`, one of which must follow."""
+        self._ending, self._held = self._held[:1], self._held[1:]
+
+    def finish(self, writes: list[Write], claims: bool) -> Generator[Request[Any], Any, None]:
+        ((lease, index),) = self._ending
+        claims = claims and not self._held
+        plan, links = _numbered(index, writes)
+        number = _FIRST_NUMBER_OF_ATTEMPTS + 2 * lease
+        commit = _encoded("tasks", self._name, "commit", self._id, index, lease, plan)
+        finish = _encoded("tasks", self._name, "finish", self._id, index, *(self._claim if claims else ()))
+        try:
+            # As a wait, it has no deadline for a frozen worker to wake up behind.
+            result = yield from self._send([Link(commit, number), *links, Link(finish, number + 1)], "wait")
+        except MusterError as error:
+            if error.status is Status.SUPERSEDED:
+                self.all_done = True  # Or its records would be there.
+                return
+            if isinstance(error, DidNotHappenError) and error.status is Status.FAILED:
+                return  # Another attempt came first.
+            if isinstance(error, ChainBrokenError) and error.calls_done <= len(links):
+                # The refusal is recorded, so no attempt could complete the task, and its waiters would wait for ever.
+                with suppress(MusterError):
+                    yield self.abort(f"a write of task {index} was refused: {error.message}")
+            raise
+        finally:
+            self._ending = ()
+        if isinstance(result, list):
+            forget = [Link(_encoded("tasks", name, "forget"), _FORGET, _FORGET) for name in (*result, self._name)]
+            for link in forget:
+                link.request.beside_next = True
+            with suppress(MusterError):  # The records then stay until their namespace ends, which harms nothing.
+                yield from self._send(forget, "change")
+            self.all_done = True
+        elif claims:
+            self._take(result)
+
+    def fail(self, error: str | None) -> Generator[Request[Any], Any, None]:
+        """Gives the task back. There is no error if the worker was only interrupted."""
+        ending, self._ending = self._ending, ()
+        with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
+            yield self._about_leases("release", ending)
+
+    def release(self) -> Request[Any] | None:
+        """Gives back the tasks that it has not begun to end."""
+        held, self._held = self._held, ()
+        return self._about_leases("release", held) if held else None
 
     def renewal(self) -> Request[Any] | None:
         """Any thread may ask. A worker that waits in `finish` learns only this way that its last lease has ended."""
-        held = self._held
+        held = self._ending + self._held
         if not held or held[-1][0] <= self._lapsed_up_to:
             return None
 
@@ -79,68 +152,17 @@ class Worker:
             if not still_held:
                 self._lapsed_up_to = held[-1][0]
 
-        return self._about_leases("renew", held, None).then(renewed)
+        return self._about_leases("renew", held).then(renewed)
 
-    def resume_program(self) -> None:
-        """Puts a named client's calls in program order again."""
-        wait = encoded("tasks", self._name, "await", self._terms.count_of_tasks).operation
-        self._program.end_tasks(self._loop, wait, self._all_done)
-
-    def stop(self) -> Request[Any] | None:
-        """Gives back the tasks that it holds, so that others need not wait for their leases to lapse."""
-        self.resume_program()
-        if self._current is not None and self._current._end()[1]:
-            import logging
-
-            logging.getLogger("muster").warning(
-                "The loop was left during task %d, so its writes were dropped and it is still to do. "
-                "To stop after a task, call task.leave().",
-                self._current.index,
-            )
-        held, self._held = self._held, ()
-        # After that long, they have lapsed anyway.
-        return self._about_leases("release", held, self._terms.lease_millis / 1000) if held else None
+    def abort(self, reason: str) -> Request[Any]:
+        return self._request("change", "abort", reason[:_MAX_REASON_CHARACTERS])
 
     def _take(self, grant: Any) -> None:
         if grant is None:
-            self._all_done = True
+            self.all_done = True
         else:
             self._id, first_lease, *tasks = grant.tolist()
             self._held = tuple(enumerate(tasks, first_lease))
-
-    def _finish(self, task: Task) -> Generator[Request[Any], Any, None]:
-        lease = self._held[0][0]
-        claims = len(self._held) == 1 and not task._is_last
-        plan, writes = task._end()
-        number = _FIRST_NUMBER_OF_ATTEMPTS + 2 * lease
-        commit = encoded("tasks", self._name, "commit", self._id, task.index, lease, plan)
-        finish = encoded("tasks", self._name, "finish", self._id, task.index, *(self._claim if claims else ()))
-        try:
-            # As a wait, it has no deadline for a frozen worker to wake up behind.
-            result = yield from self._send([Link(commit, number), *writes, Link(finish, number + 1)], "wait")
-        except MusterError as error:
-            if error.status is Status.SUPERSEDED:
-                self._all_done = True  # Or its records would be there.
-                return
-            if isinstance(error, DidNotHappenError) and error.status is Status.FAILED:
-                return  # Another attempt came first.
-            if isinstance(error, ChainBrokenError) and error.calls_done <= len(writes):
-                # The refusal is recorded, so no attempt could complete the task, and its waiters would wait for ever.
-                reason = f"a write of task {task.index} was refused: {error.message}"
-                with suppress(MusterError):
-                    yield self._request("change", "abort", reason[:_MAX_REASON_CHARACTERS])
-            raise
-        finally:
-            self._held = self._held[1:]  # Never given back, since its writes may still be under way.
-        if isinstance(result, list):
-            forget = [Link(encoded("tasks", name, "forget"), _FORGET, _FORGET) for name in (*result, self._name)]
-            for link in forget:
-                link.request.beside_next = True
-            with suppress(MusterError):  # The records then stay until their namespace ends, which harms nothing.
-                yield from self._send(forget, "change")
-            self._all_done = True
-        elif claims:
-            self._take(result)
 
     def _send(self, links: list[Link], kind: Kind) -> Generator[Request[Any], Any, Any]:
         """Sends as few chains as the limits allow, and fails as one chain of all their calls would."""
@@ -161,16 +183,38 @@ class Worker:
             done += len(chain)
         return result
 
-    def _about_leases(self, method: str, held: tuple[tuple[int, int], ...], deadline: float | None) -> Request[Any]:
+    def _about_leases(self, method: str, held: tuple[tuple[int, int], ...]) -> Request[Any]:
         request = self._request("change", method, self._id, array("q", [lease for lease, _ in held]))
-        request.options = Options(deadline=deadline)
+        request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then they have lapsed anyway.
         return request
 
     def _request(self, kind: Kind, method: str, *arguments: object) -> Request[Any]:
         """Under a generated id even from a named client, whose rerun must not be told the same."""
-        request = encoded("tasks", self._name, method, *arguments)
+        request = _encoded("tasks", self._name, method, *arguments)
         request.kind, request.options, request.identity = kind, self._options, "generated"
         return request
+
+
+def _encoded(type_name: str, name: str, method: str, *arguments: object) -> Request[Any]:
+    return Request("change", Options(), frames.operation(frames.target(type_name, name), method, arguments))
+
+
+def _numbered(index: int, writes: list[Write]) -> tuple[list[str], list[Link]]:
+    """Returns what attempts must agree on to finish one another's writes, and the writes.
+
+    That is every byte and the order, or one attempt's writes could be mixed with another's.
+    """
+    from hashlib import sha256
+
+    # In the Java client's order.
+    ranked = sorted(range(len(writes)), key=lambda at: [text.encode("utf-16-be") for text in writes[at][:3]])
+    plan: list[str] = []
+    for at in ranked:
+        plan += (writes[at].name, writes[at].method, f"{at}:{sha256(writes[at].request.operation).hexdigest()[:32]}")
+    for write, following in zip(writes, writes[1:]):
+        write.request.beside_next = write.is_sum and following.is_sum
+    numbers = {at: 1 + index * MAX_WRITES + rank for rank, at in enumerate(ranked)}
+    return plan, [Link(write.request, numbers[at]) for at, write in enumerate(writes)]
 
 
 def _chains(links: list[Link]) -> Iterator[list[Link]]:

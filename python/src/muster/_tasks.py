@@ -3,82 +3,55 @@
 from __future__ import annotations
 
 import os
-import sys
-from collections.abc import AsyncIterator, Awaitable, Generator, Iterator
-from contextlib import suppress
-from threading import Event, Thread
+from collections.abc import AsyncIterator, Coroutine, Generator, Iterator
 
 from ._engine.request import Request
-from ._errors import MusterError
-from ._for_statement import Place, is_driven_by_own_statement, place_of
 from ._handle import Asyncio, Blocking, Form, Handle, given, remote
 from ._objects import SharedObject
 from ._task import Task
+from ._task_loop import Loop, require_done
 from ._task_worker import Terms, Worker
-from ._typing import TYPE_CHECKING, Any, cast
+from ._typing import TYPE_CHECKING, Any, Callable, cast
 
 if TYPE_CHECKING:
-    from types import FrameType
+    from typing import overload
 
     from ._session import Session
-
-
-_NOT_IN_FOR = (
-    "tasks must be made in the `for` statement that loops over them, as in `for task in client.tasks(...)` or "
-    "`for i, task in enumerate(client.tasks(...))`: a kept iterator cannot tell a task that threw from a finished one"
-)
-
-
-class _Guard:
-    """Hands tasks only to a `for` statement that alone holds it, so that leaving the loop ends it."""
-
-    def __init__(self, *made_at: Place) -> None:
-        self._made_at = made_at
-
-    def _check(self, asker: FrameType) -> None:
-        if not is_driven_by_own_statement(asker, *self._made_at):
-            raise RuntimeError(_NOT_IN_FOR)
-
-
-class _Loop(_Guard):
-    def __init__(self, tasks: Iterator[Task], *made_at: Place) -> None:
-        super().__init__(*made_at)
-        self._tasks = tasks
-
-    def __iter__(self) -> _Loop:
-        return self
-
-    def __next__(self) -> Task:
-        self._check(sys._getframe(1))
-        return next(self._tasks)
-
-
-class _AsyncLoop(_Guard):
-    def __init__(self, tasks: AsyncIterator[Task], *made_at: Place) -> None:
-        super().__init__(*made_at)
-        self._tasks = tasks
-
-    def __aiter__(self) -> _AsyncLoop:
-        return self
-
-    def __anext__(self) -> Awaitable[Task]:
-        self._check(sys._getframe(1))
-        return self._tasks.__anext__()
 
 
 class Tasks(SharedObject[Form]):
     """Numbered tasks, each of which counts exactly once, whoever runs it and however often.
 
-    A loop over it does tasks until all are done. A task finishes when the loop asks for the next. If the loop is left
-    before that, by `break` or an exception, the task's writes are dropped and it goes back to be claimed.
-    An iterator over it cannot be kept in a variable, nor be advanced other than by a `for`.
+    `run(body)` does tasks until all are done. So does a loop, in which each task has a block:
+
+        for task in client.tasks("level-3", count=6000):
+            with task:
+                task.map("stats").merge("root", histogram(task.index))
+
+    Leaving the block by an exception fails the attempt, and leaving it in any other way finishes the task.
     """
 
-    def __init__(self, parent: Handle[Form], name: str, terms: Terms, blocking: bool, made_at: Place) -> None:
+    def __init__(self, parent: Handle[Form], name: str, terms: Terms, blocking: bool) -> None:
         super().__init__(parent, "tasks", name)
         self._terms = terms
         self._blocking = blocking
-        self._made_at = made_at
+
+    if TYPE_CHECKING:
+
+        @overload
+        def run(self: Tasks[Blocking], body: Callable[[Task], object]) -> None: ...
+        @overload
+        def run(self: Tasks[Asyncio], body: Callable[[Task], object]) -> Coroutine[Any, Any, None]: ...
+
+    def run(self, body: Callable[[Task], object]) -> Any:
+        """Calls `body` for one task after another, until all are done or one calls `leave`.
+
+        Returning finishes the task. Raising fails the attempt, drops its writes, and ends the run with that error.
+        With an AsyncClient, await the run; it awaits the body.
+        """
+        if not callable(body):
+            raise TypeError(f"run takes a function of a task, not a {type(body).__name__}")
+        return self._run(body) if self._blocking else self._run_async(body)
 
     @remote
     def wait(self, *, limit: float | None = None) -> Request[bool]:
@@ -97,80 +70,68 @@ class Tasks(SharedObject[Form]):
         return self._request("change", "abort", *given(reason))
 
     def __iter__(self: Tasks[Blocking]) -> Iterator[Task]:
-        return _Loop(self._loop(self._worker(blocking=True)), self._made_at, place_of(sys._getframe(1)))
-
-    def _loop(self, worker: Worker) -> Generator[Task, None, None]:
-        steps, stopped = worker.steps(), Event()
-        Thread(target=self._renew, args=(worker, stopped), name="muster-leases", daemon=True).start()
-        try:
-            with suppress(StopIteration):
-                step = next(steps)
-                while True:
-                    try:
-                        result = (yield step) if isinstance(step, Task) else self._runner.run(step)
-                    except MusterError as error:
-                        step = steps.throw(error)
-                    else:
-                        step = steps.send(result)
-        finally:
-            stopped.set()
-            steps.close()
-            release = worker.stop()
-            if release is not None:
-                with suppress(MusterError, RuntimeError):  # The collector can run this in the middle of another call.
-                    self._runner.run(release)
+        if not self._blocking:
+            raise TypeError("loop over an AsyncClient's tasks with `async for`")
+        return self._iterate()
 
     def __aiter__(self: Tasks[Asyncio]) -> AsyncIterator[Task]:
         import weakref
 
-        worker = self._worker(blocking=False)
-        tasks = self._loop_async(worker)
-        weakref.finalize(tasks, worker.resume_program)  # After a `break`, asyncio closes the generator only later.
-        return _AsyncLoop(tasks, self._made_at, place_of(sys._getframe(1)))
+        if self._blocking:
+            raise TypeError("loop over a Client's tasks with `for`")
+        begun: list[Loop] = []
+        tasks = self._iterate_async(begun)
+        # After a `break`, asyncio closes the generator only later.
+        weakref.finalize(tasks, lambda: begun[0].resume_program() if begun else None)
+        return tasks
 
-    async def _loop_async(self, worker: Worker) -> AsyncIterator[Task]:
-        import asyncio
-
-        steps = worker.steps()
-        renewals = asyncio.ensure_future(self._renew_async(worker))
+    def _iterate(self) -> Generator[Task, None, None]:
+        loop = self._begin()
         try:
-            with suppress(StopIteration):
-                step = next(steps)
-                while True:
-                    try:
-                        result = (yield step) if isinstance(step, Task) else await self._runner.run(step)
-                    except MusterError as error:
-                        step = steps.throw(error)
-                    else:
-                        step = steps.send(result)
+            while (task := loop.drive(loop.next())) is not None:
+                yield task
         finally:
-            renewals.cancel()
-            steps.close()
-            release = worker.stop()
-            if release is not None:
-                with suppress(MusterError):
-                    await self._runner.run(release)
+            loop.drive(loop.close())
 
-    def _worker(self, blocking: bool) -> Worker:
-        if blocking != self._blocking:
-            raise TypeError("loop over a Client's tasks with `for`, and over an AsyncClient's with `async for`")
+    async def _iterate_async(self, begun: list[Loop]) -> AsyncIterator[Task]:
+        loop = self._begin()
+        begun.append(loop)
+        try:
+            while (task := await loop.drive_async(loop.next())) is not None:
+                yield task
+        finally:
+            await loop.drive_async(loop.close())
+
+    def _run(self, body: Callable[[Task], object]) -> None:
+        loop = self._begin()
+        try:
+            while (task := loop.drive(loop.next())) is not None:
+                loop.enter(task)
+                try:
+                    require_done(body(task))
+                except BaseException as error:
+                    loop.drive(loop.end(task, error))
+                    raise
+                loop.drive(loop.end(task, None, goes_on=True))
+        finally:
+            loop.drive(loop.close())
+
+    async def _run_async(self, body: Callable[[Task], Any]) -> None:
+        loop = self._begin()
+        try:
+            while (task := await loop.drive_async(loop.next())) is not None:
+                loop.enter(task)
+                try:
+                    result = body(task)
+                    require_done(await result if hasattr(result, "__await__") else result)
+                except BaseException as error:
+                    await loop.drive_async(loop.end(task, error))
+                    raise
+                await loop.drive_async(loop.end(task, None, goes_on=True))
+        finally:
+            await loop.drive_async(loop.close())
+
+    def _begin(self) -> Loop:
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"
-        program = cast("Session", self._runner).driver().engine.ledger.program
-        return Worker(self.name, self._terms._replace(holder=holder), self._options, program)
-
-    def _renew(self, worker: Worker, stopped: Event) -> None:
-        while not stopped.wait(worker.period):
-            renewal = worker.renewal()
-            if renewal is not None:
-                with suppress(MusterError):
-                    self._runner.run(renewal)
-
-    async def _renew_async(self, worker: Worker) -> None:
-        import asyncio
-
-        while True:
-            await asyncio.sleep(worker.period)
-            renewal = worker.renewal()
-            if renewal is not None:
-                with suppress(MusterError):
-                    await self._runner.run(renewal)
+        worker = Worker(self.name, self._terms._replace(holder=holder), self._options)
+        return Loop(worker, cast("Session", self._runner), self._blocking)

@@ -20,6 +20,13 @@ _POSITIONAL = 1 << 62
 _OPEN_LOOPS: set[object] = set()
 
 
+class TaskScope:
+    """Stands for one loop over tasks."""
+
+    #: False from the end of a task's block until the next task.
+    has_task = True
+
+
 class ProgramOrder:
     """Gives a call the same position in every run, whichever calls went unanswered and wherever the run resumed."""
 
@@ -36,20 +43,20 @@ class ProgramOrder:
         self._changed_before_resume: set[str] | None = None
         #: Follows the numbers of those changes, or a group would take them for a run that went past a checkpoint.
         self._first_change = 1
-        self._task_loops: set[object] = set()
+        self._task_loops: set[TaskScope] = set()
         self._calls_made = 0
         self._under_way = 0
         self._resuming = False
 
-    def begin_tasks(self) -> object:
+    def begin_tasks(self) -> TaskScope:
         """Returns a token for the loop that this thread or coroutine now enters."""
-        loop = object()
+        loop = TaskScope()
         self._task_loops.add(loop)
         ENTERED_LOOPS.set(frozenset([loop, *(outer for outer in ENTERED_LOOPS.get() if outer in _OPEN_LOOPS)]))
         _OPEN_LOOPS.add(loop)
         return loop
 
-    def end_tasks(self, loop: object, wait: bytes, all_done: bool) -> None:
+    def end_tasks(self, loop: TaskScope, wait: bytes, all_done: bool) -> None:
         """Takes the operation that waits for the whole set."""
         if loop in self._task_loops:
             (self._positions.waited_for if all_done else self.diverged)(wait)
@@ -64,7 +71,14 @@ class ProgramOrder:
         if not self._task_loops:
             return False
         only_reads = not request.links and (request.kind == "read" or request.nature in ("read", "watch"))
-        return only_reads or not request.loops.isdisjoint(self._task_loops)
+        loops = self._task_loops & request.loops
+        if loops and not only_reads and self.name is not None and not any(loop.has_task for loop in loops):
+            # The caller may be in the loop still, or may have left it by `break` and kept its iterator.
+            raise RuntimeError(
+                f"client {self.name} cannot tell whether a rerun should repeat a change between two tasks: make it "
+                "in the task's block, give it a `step`, or first close the iterator over the tasks"
+            )
+        return only_reads or bool(loops)
 
     def diverged(self, wait: bytes) -> None:
         self._positions.diverged(wait)

@@ -57,25 +57,26 @@ final class TasksCommand implements Runnable {
     @Override
     public void run() {
         Muster.Builder builder = cluster.client();
-        try (Muster muster = (namespace == null ? builder : builder.namespace(namespace)).connect()) {
+        try (TaskProcesses processes = new TaskProcesses();
+                Muster muster = (namespace == null ? builder : builder.namespace(namespace)).connect()) {
             Tasks tasks = muster.tasks(name, count).withLease(lease).inBatchesOf(batch);
             if (program.isEmpty()) {
                 tasks.await();
             } else {
-                (noDuplicates ? tasks.withoutDuplicates() : tasks).run(this::runProgram);
+                (noDuplicates ? tasks.withoutDuplicates() : tasks).run(task -> runProgram(task, processes));
             }
         } catch (IllegalArgumentException e) {
             throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
         }
     }
 
-    private void runProgram(Task task) {
+    private void runProgram(Task task, TaskProcesses processes) {
         ProcessBuilder builder = new ProcessBuilder(program).redirectError(Redirect.INHERIT);
         builder.environment().put("MUSTER_TASK", Integer.toString(task.index()));
         try {
             // The JDK closes a process's output when it exits, whatever its children still have to print. cat exits
             // last.
-            List<Process> pipeline = ProcessBuilder.startPipeline(List.of(builder, new ProcessBuilder("cat")));
+            List<Process> pipeline = processes.start(List.of(builder, new ProcessBuilder("cat")));
             Process process = pipeline.getFirst();
             process.getOutputStream().close();
             try (BufferedReader lines = pipeline.getLast().inputReader(UTF_8)) {
@@ -90,7 +91,7 @@ final class TasksCommand implements Runnable {
                     throw CommandFailure.refused("the output of " + task + " was cut off");
                 }
             } finally {
-                pipeline.forEach(Process::destroy);
+                processes.ended(pipeline);
             }
         } catch (IOException e) {
             throw CommandFailure.refused("cannot run " + program.getFirst() + ": " + e.getMessage());

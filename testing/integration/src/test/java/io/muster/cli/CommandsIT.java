@@ -64,6 +64,25 @@ class CommandsIT {
     }
 
     @Test
+    void aSignalEndsATasksProgramAndGivesTheTaskBack() throws Exception {
+        String command = "tasks stopped --count 1 --lease 600s --no-duplicates -- sh -c";
+        String halfDone = "trap 'exit 0' TERM; echo counter stopped-sum add 100; sleep 600 & echo $! >&2; wait";
+        try (Shell.Started worker = shell.start(command, halfDone)) {
+            while (!Files.readString(worker.err()).endsWith("\n")) {
+                Thread.sleep(20);
+            }
+            long child = Long.parseLong(Files.readString(worker.err()).strip());
+            worker.process().destroy();
+            assertThat(worker.finish().status()).isNotZero();
+            // An orphan that has ended but has not been reaped has no command.
+            assertThat(ProcessHandle.of(child).flatMap(left -> left.info().command()))
+                    .isEmpty();
+        }
+        shell.run(command, "echo counter stopped-sum add 1").succeeds();
+        assertThat(shell.run("call counter stopped-sum get").succeeds()).isEqualTo("1");
+    }
+
+    @Test
     void aTaskHasAllThatItsProgramsChildrenPrint() throws Exception {
         String add = "echo counter late add 1";
         shell.run("tasks late-tasks --count 8 -- sh -c", add + "; (sleep 0.1; " + add + ") &")

@@ -1,0 +1,161 @@
+"""The life of each task in one worker's loop: handed out, entered, and then finished or failed."""
+
+from __future__ import annotations
+
+import os
+import threading
+from collections.abc import Generator
+from contextlib import suppress
+
+from ._engine.request import Request
+from ._errors import MusterError
+from ._task import FORM, Task
+from ._task_worker import Worker
+from ._typing import TYPE_CHECKING, Any, TypeVar, cast
+
+if TYPE_CHECKING:
+    from ._session import Session
+
+T = TypeVar("T")
+
+#: What the types of futures, coroutines, generators and a pool's results have.
+_SIGNS_OF_WORK_TO_COME = ("__await__", "add_done_callback", "__next__", "__anext__", "successful")
+
+
+class Loop:
+    """Its steps yield requests, which `drive` or `drive_async` sends. Any thread may end a task.
+
+    A forked child inherits the loop but not its tasks, so there it neither finishes them nor gives them back.
+    """
+
+    def __init__(self, worker: Worker, session: Session, blocking: bool) -> None:
+        self.blocking = blocking
+        self._worker = worker
+        self._session = session
+        self._pid = os.getpid()
+        self._program = session.driver().engine.ledger.program
+        self._scope = self._program.begin_tasks()
+        self._renewals = session.renewals(blocking)
+        self._renewals.add(worker)
+        self._lock = threading.Lock()
+        self._current: Task | None = None
+        self._has_aborted = False
+
+    def next(self) -> Generator[Request[Any], Any, Task | None]:
+        """Returns None when all tasks are done, or the worker has left."""
+        self._require_own_process()
+        last = self._current
+        if last is not None and last._state not in ("finished", "failed"):
+            raise RuntimeError(f"the next task was asked for before task {last.index} had ended. {FORM}")
+        index = None if last is not None and last._is_last else (yield from self._worker.next_index())
+        if index is None:
+            return None
+        self._current = Task(index, self)
+        self._scope.has_task = True
+        return self._current
+
+    def enter(self, task: Task) -> None:
+        self._require_own_process()
+        with self._lock:
+            if task._state != "new":
+                raise RuntimeError(f"task {task.index} has been entered already, or its loop has ended. {FORM}")
+            task._state = "open"
+
+    def end(self, task: Task, error: BaseException | None, goes_on: bool = False) -> Generator[Request[Any], Any, None]:
+        """Only a worker that is known to go on may claim in the same round trip, since a claim can wait."""
+        if error is not None and (self._pid != os.getpid() or task._state != "open"):
+            return
+        self._require_own_process()
+        with self._lock:
+            if task._state != "open":
+                raise RuntimeError(f"the loop ended before task {task.index} did, so that is still to do. {FORM}")
+            task._state = "finishing" if error is None else "failing"
+            self._worker.begin_ending()
+        writes, task._writes = list(task._writes), []
+        try:
+            if error is None:
+                yield from self._worker.finish(writes, claims=goes_on and not task._is_last)
+            else:
+                # An interrupt or an exit says nothing against the task.
+                yield from self._worker.fail(_describe(error) if isinstance(error, Exception) else None)
+        finally:
+            task._state = "finished" if error is None else "failed"
+            self._scope.has_task = False
+        if task._is_last:
+            yield from self.close()
+
+    def close(self) -> Generator[Request[Any], Any, None]:
+        """Gives back the tasks that it holds, so that others need not wait for their leases to lapse."""
+        if self._pid != os.getpid():
+            return
+        self.resume_program()
+        self._renewals.discard(self._worker)
+        with self._lock:
+            if self._current is not None and self._current._state in ("new", "open"):
+                self._current._state = "failed"
+            release = self._worker.release()
+        if release is not None:
+            with suppress(MusterError, RuntimeError):  # The collector can run this in the middle of another call.
+                yield release
+
+    def resume_program(self) -> None:
+        """Puts a named client's calls in program order again."""
+        self._program.end_tasks(self._scope, self._worker.wait_operation, self._worker.all_done)
+
+    def lost_write(self, reason: str) -> None:
+        """The task counts without that write, and an error in a pool's thread or a child is easily overlooked."""
+        import logging
+
+        logging.getLogger("muster").error("Aborting the tasks: %s", reason)
+        if not self._has_aborted:
+            self._has_aborted = True
+            with self._session.spare_driver() as driver, suppress(MusterError):
+                driver.run(self._worker.abort(reason))
+
+    def drive(self, steps: Generator[Request[Any], Any, T]) -> T:
+        try:
+            request = next(steps)
+            while True:
+                try:
+                    result = self._session.run(request)
+                except BaseException as error:
+                    request = steps.throw(error)
+                else:
+                    request = steps.send(result)
+        except StopIteration as end:
+            return cast("T", end.value)
+
+    async def drive_async(self, steps: Generator[Request[Any], Any, T]) -> T:
+        try:
+            request = next(steps)
+            while True:
+                try:
+                    result = await self._session.run(request)
+                except BaseException as error:
+                    request = steps.throw(error)
+                else:
+                    request = steps.send(result)
+        except StopIteration as end:
+            return cast("T", end.value)
+
+    def _require_own_process(self) -> None:
+        if self._pid != os.getpid():
+            raise RuntimeError("a forked child cannot do its parent's tasks: end it with os._exit or sys.exit")
+
+
+def require_done(result: object) -> None:
+    """Refuses what a body returns if that shows that its work is still to come."""
+    kind = type(result)
+    if result is not None and any(hasattr(kind, sign) for sign in _SIGNS_OF_WORK_TO_COME):
+        if hasattr(kind, "cr_frame"):
+            cast("Any", result).close()  # Or Python would add a warning that it was never awaited.
+        raise TypeError(
+            f"the body returned a {kind.__name__}, but returning finishes the task: wait for its work in the body. "
+            "An `async def` body needs an AsyncClient"
+        )
+
+
+def _describe(error: Exception) -> str:
+    import traceback
+
+    return "".join(traceback.format_exception_only(type(error), error)).strip()

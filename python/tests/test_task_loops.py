@@ -1,0 +1,197 @@
+"""The ways in which programmers write loops and bodies: each counts a task whole, or not at all."""
+
+import asyncio
+import contextlib
+import pickle
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+
+import pytest
+from conftest import fails_with, output_of, python
+
+import muster
+from muster import DidNotHappenError, Status
+
+SHOWS_THE_FORM = r"(?s)for task in client\.tasks.*with task:"
+
+
+def count(task):
+    task.counter("c").add()
+
+
+def count_in_block(task):
+    with task:
+        count(task)
+
+
+def passed_on(tasks):
+    yield from tasks
+
+
+def one_ahead(tasks):
+    waiting = []
+    for task in tasks:
+        waiting.append(task)
+        if len(waiting) == 2:
+            yield waiting.pop(0)
+    yield from waiting
+
+
+def progress(client):
+    return client.tasks("t", 3).status()["done"], client.counter("c").get()
+
+
+@pytest.mark.parametrize("wrap", [iter, passed_on, lambda tasks: (task for _, task in enumerate(tasks))])
+def test_an_iterator_may_be_kept_and_wrapped(client, wrap):
+    kept = wrap(client.tasks("t", 3))
+    count_in_block(next(kept))
+    assert progress(client) == (1, 1)
+    for task in kept:
+        count_in_block(task)
+    assert progress(client) == (3, 3)
+
+
+def test_break_return_and_leave_all_finish_the_task(client):
+    tasks = client.tasks("t", 3, lease=600, batch=3)
+
+    def handler():
+        for task in tasks:
+            with task:
+                count(task)
+                return
+
+    for task in tasks:
+        with task:
+            count(task)
+            break
+    assert progress(client) == (1, 1)
+    tasks.run(lambda task: (count(task), task.leave()))
+    assert progress(client) == (2, 2)
+    handler()
+    assert progress(client) == (3, 3)
+
+
+def test_an_error_that_the_loop_swallows_drops_the_half_that_was_written(client):
+    failed = set()
+    for task in client.tasks("t", 3, lease=600):
+        with contextlib.suppress(OSError), task:
+            count(task)
+            if task.index not in failed:
+                failed.add(task.index)
+                raise OSError("the shard is away")
+            task.counter("second half").add()
+    assert (*progress(client), client.counter("second half").get()) == (3, 3, 3)
+
+
+def test_an_error_in_a_body_reaches_the_caller_and_its_task_is_still_to_do(client):
+    with pytest.raises(ValueError, match="cannot wait"):
+        client.tasks("t", 3, lease=600, batch=2).run(lambda task: (count(task), task.call("queue", "q", "take")))
+    assert progress(client) == (0, 0)
+    client.tasks("t", 3, duplicates=False).run(count)
+    assert progress(client) == (3, 3)
+
+
+@pytest.mark.parametrize(
+    "misuse",
+    [
+        list,
+        lambda tasks: [count(task) for task in tasks],
+        lambda tasks: [count_in_block(task) for task in one_ahead(tasks)],
+        lambda tasks: tasks.run(count_in_block),
+    ],
+)
+def test_a_task_outside_its_block_is_refused_and_stays_to_do(client, misuse):
+    with pytest.raises(RuntimeError, match=SHOWS_THE_FORM):
+        misuse(client.tasks("t", 3, lease=600))
+    assert progress(client) == (0, 0)
+
+
+def test_a_block_that_outlasts_its_loop_does_not_count(client):
+    tasks = iter(client.tasks("t", 3, lease=600))
+    with pytest.raises(RuntimeError, match="the loop ended before task 0"), next(tasks) as task:  # noqa: PT012
+        count(task)
+        with pytest.raises(RuntimeError, match="asked for before task 0 had ended"):
+            next(tasks)
+    assert progress(client) == (0, 0)
+
+
+async def coroutine(task):
+    count(task)
+
+
+def generator(task):
+    yield count(task)
+
+
+@pytest.mark.parametrize("body", [coroutine, generator, lambda _: Future(), lambda task: map(count, [task])])
+def test_a_body_whose_work_is_still_to_come_is_refused(client, body):
+    with pytest.raises(TypeError, match="returning finishes the task"):
+        client.tasks("t", 3).run(body)
+    assert progress(client) == (0, 0)
+
+
+def test_a_write_after_the_body_has_returned_is_logged_and_aborts_the_set(client, caplog):
+    kept = []
+    client.tasks("t", 3).run(lambda task: (kept.append(task), task.leave()))
+    with ThreadPoolExecutor() as pool:
+        pool.submit(count, kept[0])
+    assert "task 0 wrote to c after its body had ended" in caplog.text
+    with fails_with(DidNotHappenError, Status.ABORTED):
+        client.tasks("t", 3).wait()
+    with pytest.raises(TypeError, match=r"pass task\.index"):
+        pickle.dumps(kept[0])
+
+
+def test_a_named_client_refuses_a_change_that_may_or_may_not_be_in_the_loop(run):
+    for _ in range(2):
+        with muster.Client(namespace=run, name="ada") as ada:
+            kept = iter(ada.tasks("t", 3))
+            count_in_block(next(kept))
+            with pytest.raises(RuntimeError, match="between two tasks"):
+                ada.counter("once").add()
+            kept.close()
+            assert ada.counter("once").add() == 1
+
+
+FORKING_WORKER = """
+import os, sys, muster
+client = muster.Client(namespace=sys.argv[1])
+tasks = client.tasks("t", 2, lease=600, batch=2)
+def body(task):
+    if os.fork() == 0:
+        sys.exit(0)
+    os.wait()
+    print([held["holders"] != [] for held in tasks.status()["outstanding"]], flush=True)
+tasks.run(body)
+"""
+
+
+def test_a_forked_child_that_exits_leaves_its_parents_leases_alone(run):
+    assert output_of(python("-c", FORKING_WORKER, run)) == "[True, True]\n[True]\n"
+
+
+def test_an_asynchronous_body_that_computes_keeps_its_lease(run, client):
+    async def body(task):
+        time.sleep(2.5)
+        assert [held["state"] for held in client.tasks("t", 1).status()["outstanding"]] == ["running"]
+        count(task)
+
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker:
+            await worker.tasks("t", 1, lease=1.5).run(body)
+
+    asyncio.run(main())
+    assert client.counter("c").get() == 1
+
+
+def test_an_asynchronous_loop_needs_an_asynchronous_block(run, client):
+    async def main():
+        async with muster.AsyncClient(namespace=run) as worker:
+            async for task in worker.tasks("t", 3):
+                with pytest.raises(TypeError, match="async with"):
+                    count_in_block(task)
+                async with task:
+                    count(task)
+
+    asyncio.run(main())
+    assert progress(client) == (3, 3)
