@@ -109,6 +109,6 @@ final class Reception {
     /** Its clients move early, as a new welcome lists today's nodes. Later, all those that they know may be gone. */
     private boolean isDraining() {
         Member member = map.get().member(self);
-        return member != null && member.state() == Member.State.DRAINING;
+        return map.get().hasRemoved(self) || (member != null && member.state() == Member.State.DRAINING);
     }
 }

@@ -164,6 +164,14 @@ public final class ClusterMap {
                 .toList();
     }
 
+    /** Those that were given up for dead or removed lately, the latest first. */
+    public List<Member> formerMembers() {
+        return members.stream()
+                .filter(member -> !member.isLive())
+                .sorted(Comparator.comparingLong(Member::changedAt).reversed())
+                .toList();
+    }
+
     /** A member, or one that was removed lately. */
     public @Nullable Member member(int node) {
         int at = indexOf(members, Member::id, node);
@@ -286,7 +294,7 @@ public final class ClusterMap {
     }
 
     /** What a holder of that version lacks: everything, if it may list a member that has since been forgotten. */
-    byte[] changesSince(long version) {
+    public byte[] changesSince(long version) {
         long since = version < header.forgottenThrough() ? 0 : version;
         ByteWriter out = new ByteWriter().u8(FORMAT).text(header.clusterId()).varint(header.version());
         out.varint(header.rosterVersion()).varint(header.decidedAt()).varint(header.forgottenThrough());

@@ -20,6 +20,9 @@ public final class Housekeeper {
     /** How long a removed node waits for its groups to confirm that they are done with its last replicas. */
     private static final long LINGER_MILLIS = 10_000;
 
+    /** It stays this long in any case, so that a client which knows no other node and was reconnecting learns of them. */
+    private static final long REDIRECT_MILLIS = 5000;
+
     private final LocalNode node;
     private final HousekeepingSettings settings;
     private final Member self;
@@ -75,6 +78,14 @@ public final class Housekeeper {
         }
     }
 
+    /** Takes what {@link ClusterMap#changesSince} gave at a peer. */
+    public void adopt(int peer, byte[] changes) {
+        // Removed nodes that went on among themselves could have a later map, in which this node is the one removed.
+        if (!gossip.map().hasRemoved(peer)) {
+            gossip.adopt(changes);
+        }
+    }
+
     public boolean isPlanning() {
         return steward != null && steward.isPlanning();
     }
@@ -91,13 +102,7 @@ public final class Housekeeper {
     private void receive(int peer, Message message) {
         switch (message) {
             case Message.Pulse(long version) -> gossip.onPulse(peer, version);
-            case Message.Changes(byte[] changes) -> {
-                // Removed nodes that went on among themselves could have a later map, in which this node is the one
-                // removed.
-                if (!gossip.map().hasRemoved(peer)) {
-                    gossip.adopt(changes);
-                }
-            }
+            case Message.Changes(byte[] changes) -> adopt(peer, changes);
             case Message.Announcement(Member details) -> announceFor(details);
             case Message.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
             case Message.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
@@ -121,9 +126,9 @@ public final class Housekeeper {
         Member listed = gossip.map().member(node.id());
         if (gossip.map().hasRemoved(node.id())) {
             removedAt = Math.min(removedAt, now);
-            removed = listed == null || replicas.isEmpty() || now - removedAt >= LINGER_MILLIS;
-        } else if (listed != null && now >= nextAnnouncementMillis) {
-            Member actual = self.as(listed.id(), listed.state(), listed.changedAt());
+            removed = now - removedAt >= (listed == null || replicas.isEmpty() ? REDIRECT_MILLIS : LINGER_MILLIS);
+        } else if (listed != null && now >= nextAnnouncementMillis && node.firstEpoch() >= listed.firstEpoch()) {
+            Member actual = self.replacing(listed, node.firstEpoch());
             if ((!listed.isLive() || !actual.equals(listed)) && node.isRecognised()) {
                 nextAnnouncementMillis = now + settings.pulseMillis();
                 announce(actual);
@@ -142,7 +147,7 @@ public final class Housekeeper {
     private void announceFor(Member details) {
         Member listed = gossip.map().member(details.id());
         if (listed != null && !listed.address().equals(details.address())) {
-            announce(details.as(listed.id(), listed.state(), listed.changedAt()));
+            announce(details.replacing(listed, details.firstEpoch()));
         }
     }
 

@@ -19,6 +19,11 @@ public interface LocalNode {
     /** Whether a peer has accepted this process as the node. A stray copy must not tell the directory where the node is. */
     boolean isRecognised();
 
+    /** The epoch at which this node's folder last started over, or 0. */
+    default long firstEpoch() {
+        return 0;
+    }
+
     /** This node's replicas, in rising order of group. */
     List<ReplicaReport> replicas();
 

@@ -10,11 +10,25 @@ import java.util.stream.Stream;
  *
  * @param id never reused within a cluster
  * @param changedAt the version of the map in which this entry last changed
+ * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
+ * @param formerAddress where it was before it last moved, and may have left a folder behind
  */
 public record Member(
-        int id, String address, String resp, String http, String zone, String machine, State state, long changedAt) {
+        int id,
+        String address,
+        String resp,
+        String http,
+        String zone,
+        String machine,
+        State state,
+        long changedAt,
+        long firstEpoch,
+        String formerAddress) {
     public static final int MAX_ID = (1 << 22) - 1;
     private static final int MAX_TEXT_LENGTH = 300;
+
+    /** Set in the written id if the last two fields follow. Formats 1 and 2 never have it. */
+    private static final int HAS_PAST = MAX_ID + 1;
 
     public enum State {
         ACTIVE,
@@ -41,7 +55,7 @@ public record Member(
 
     /** A node as it describes itself. */
     public static Member of(int id, String address, String resp, String http, String zone, String machine) {
-        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0);
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, "");
     }
 
     /** Whether the node is expected to be running. */
@@ -51,11 +65,26 @@ public record Member(
 
     /** This node's addresses, zone and machine under another standing. */
     Member as(int newId, State newState, long version) {
-        return new Member(newId, address, resp, http, zone, machine, newState, version);
+        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddress);
     }
 
     Member at(String newAddress) {
-        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt);
+        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddress);
+    }
+
+    /** These details in place of that entry, which passes on what it knows of the node's past. */
+    Member replacing(Member entry, long knownFirstEpoch) {
+        return new Member(
+                entry.id,
+                address,
+                resp,
+                http,
+                zone,
+                machine,
+                entry.state,
+                entry.changedAt,
+                Math.max(entry.firstEpoch, knownFirstEpoch),
+                address.equals(entry.address) ? entry.formerAddress : entry.address);
     }
 
     byte[] encode() {
@@ -65,21 +94,34 @@ public record Member(
     }
 
     void write(ByteWriter out) {
-        out.varint(id).text(address).text(resp).text(http).text(zone).text(machine);
+        boolean hasPast = firstEpoch > 0 || !formerAddress.isEmpty();
+        out.varint(hasPast ? id | HAS_PAST : id)
+                .text(address)
+                .text(resp)
+                .text(http)
+                .text(zone)
+                .text(machine);
         out.text(state.name()).varint(changedAt);
+        if (hasPast) {
+            out.varint(firstEpoch).text(formerAddress);
+        }
     }
 
     static Member read(ByteReader in) {
+        int id = in.natural();
+        boolean hasPast = (id & HAS_PAST) != 0;
         try {
             return new Member(
-                    in.natural(),
+                    id & ~HAS_PAST,
                     in.text(),
                     in.text(),
                     in.text(),
                     in.text(),
                     in.text(),
                     State.valueOf(in.text()),
-                    in.varint());
+                    in.varint(),
+                    hasPast ? in.varint() : 0,
+                    hasPast ? in.text() : "");
         } catch (IllegalArgumentException e) {
             throw new MalformedException(String.valueOf(e.getMessage()));
         }
