@@ -1,6 +1,7 @@
 package io.muster.objects;
 
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.ShortValue;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
 import io.muster.protocol.PackedLongs;
@@ -97,6 +98,24 @@ abstract class Entries implements LiveObject {
             tree.remove(key);
         } else {
             tree.put(key, value);
+            count(key, value, 1);
+        }
+    }
+
+    final KeyTree.Cursor cursor() {
+        return tree.new Cursor();
+    }
+
+    /** Stores what was merged into the value that the cursor has just found. */
+    final void update(KeyTree.Cursor cursor, Key key, Object old, ShortValue merged) {
+        beforeChange(key, old);
+        Object value = merged.store(old);
+        if (value == old) {
+            return;
+        }
+        cursor.set(value);
+        if (!(old instanceof byte[] before && value instanceof byte[] after && before.length == after.length)) {
+            count(key, old, -1);
             count(key, value, 1);
         }
     }

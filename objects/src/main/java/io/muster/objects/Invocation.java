@@ -39,6 +39,9 @@ public interface Invocation extends Context {
     /** The same for several values, given the sum of {@link Footprint#atMost} for each. */
     default void reserveFootprint(long bytes) {}
 
+    /** Throws {@link Refusal} unless so much more is free, which the call needs only for a while. */
+    default void requireFree(long bytes) {}
+
     /** Reports what a merge has added. Log entries of version 1 put off their calls by this, and must do so again. */
     default void grew(long bytes) {}
 }

@@ -5,9 +5,19 @@ import java.util.Arrays;
 
 /** Sorts the entries of an encoded map where they lie. There can be millions, so it makes no object for each. */
 final class KeyOrder {
+    /** Beside four bytes of a key, a long holds how many it has left, up to five, and then its entry's place. */
+    private static final int PLACE_BITS = 28;
+
+    private static final int LEFT_BITS = 3;
+    private static final int STRIDE = Integer.BYTES;
+
+    /** Keys that share more than this are compared whole. */
+    private static final int DEEPEST = 64;
+
     private final byte[] bytes;
     private final ByteReader left;
     private final ByteReader right;
+    private boolean mayRepeat;
 
     private KeyOrder(byte[] bytes) {
         this.bytes = bytes;
@@ -16,12 +26,21 @@ final class KeyOrder {
     }
 
     /**
-     * Puts the positions of entries, whose keys have been checked, in the order of those keys. Throws {@link Refusal} for
+     * Puts the rising positions of entries, whose keys have been checked, in the order of those keys. Throws {@link Refusal} for
      * the first entry that repeats a key.
      */
     static void sort(byte[] bytes, int[] starts, int count) {
         var order = new KeyOrder(bytes);
-        order.mergeSort(starts, 0, count, new int[count / 2]);
+        if (order.areRising(starts, count)) {
+            return;
+        }
+        int base = starts[0];
+        long[] entries = new long[count];
+        Arrays.setAll(entries, i -> starts[i] - base);
+        order.sort(entries, 0, count, 0, starts, base);
+        if (!order.mayRepeat) {
+            return;
+        }
         int firstRepeat = Integer.MAX_VALUE;
         for (int i = 1; i < count; i++) {
             if (order.compare(starts[i - 1], starts[i]) == 0) {
@@ -31,6 +50,52 @@ final class KeyOrder {
         if (firstRepeat != Integer.MAX_VALUE) {
             throw Canonical.repeated(Key.readAnyLength(order.seek(order.left, firstRepeat)));
         }
+    }
+
+    private boolean areRising(int[] starts, int count) {
+        int next = 1;
+        while (next < count && compare(starts[next - 1], starts[next]) < 0) {
+            next++;
+        }
+        return next >= count;
+    }
+
+    /** Sorts keys that are alike up to a depth by their next bytes, as numbers, and then those that are still alike. */
+    private void sort(long[] entries, int from, int to, int depth, int[] starts, int base) {
+        for (int i = from; i < to; i++) {
+            int place = placeOf(entries[i]);
+            entries[i] = strideAt(base + place, depth) << PLACE_BITS | place;
+        }
+        Arrays.sort(entries, from, to);
+        for (int first = from, end; first < to; first = end) {
+            long stride = entries[first] >>> PLACE_BITS;
+            for (end = first; end < to && entries[end] >>> PLACE_BITS == stride; end++) {
+                starts[end] = base + placeOf(entries[end]);
+            }
+            if (end - first == 1) {
+                continue;
+            }
+            if ((stride & ((1 << LEFT_BITS) - 1)) > STRIDE && depth < DEEPEST) {
+                sort(entries, first, end, depth + STRIDE, starts, base);
+            } else {
+                mayRepeat = true;
+                mergeSort(starts, first, end, new int[(end - first) / 2]);
+            }
+        }
+    }
+
+    private static int placeOf(long entry) {
+        return (int) entry & ((1 << PLACE_BITS) - 1);
+    }
+
+    private long strideAt(int start, int depth) {
+        int bytesLeft = seek(left, start).count() - depth;
+        int at = left.position() + depth;
+        long stride = 0;
+        for (int i = 0; i < STRIDE; i++) {
+            stride = stride << Byte.SIZE | (i < bytesLeft ? bytes[at + i] & 0xFF : 0);
+        }
+        return stride << LEFT_BITS | Math.min(bytesLeft, STRIDE + 1);
     }
 
     /** The JDK sorts ints only by their own value. This is stable, and takes one pass over keys that are in order. */

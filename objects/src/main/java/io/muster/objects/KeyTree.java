@@ -29,14 +29,49 @@ final class KeyTree {
         boolean visit(Key key, Object value);
     }
 
+    /** Finds rising keys. Most are next to the one before, and take one comparison. */
+    final class Cursor {
+        private KeyTree leaf = KeyTree.this;
+
+        /** In the leaf, the first key above the last that was sought. */
+        private int next = Integer.MAX_VALUE;
+
+        @Nullable
+        Object seek(byte[] bytes, int from, int to) {
+            int order = next < leaf.values.length ? leaf.compareAt(next, bytes, from, to) : -1;
+            int index = order == 0 ? next : ~next;
+            if (order < 0) {
+                leaf = leafOf(bytes, from, to);
+                index = leaf.search(bytes, from, to, 0);
+            }
+            next = index < 0 ? ~index : index + 1;
+            return index < 0 ? null : leaf.values[index];
+        }
+
+        /** Replaces the value that was just found. */
+        void set(Object value) {
+            leaf.values[next - 1] = value;
+        }
+
+        /** A key has been added or removed. */
+        void reset() {
+            next = Integer.MAX_VALUE;
+        }
+    }
+
     @Nullable
     Object get(byte[] bytes, int from, int to) {
+        KeyTree leaf = leafOf(bytes, from, to);
+        int index = leaf.search(bytes, from, to, 0);
+        return index < 0 ? null : leaf.values[index];
+    }
+
+    private KeyTree leafOf(byte[] bytes, int from, int to) {
         KeyTree node = this;
         while (node.branch) {
             node = node.child(node.childIndex(bytes, from, to));
         }
-        int index = node.search(bytes, from, to, 0);
-        return index < 0 ? null : node.values[index];
+        return node;
     }
 
     /** Loads this node, then its arrays, then its values if they are few. */
@@ -166,12 +201,10 @@ final class KeyTree {
 
     /** The key's index from {@code low} up, or the complement of where it would go. */
     private int search(byte[] bytes, int from, int to, int low) {
-        int table = 2 * values.length;
         int high = values.length - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int order =
-                    Arrays.compareUnsigned(keys, table + startOf(middle), table + startOf(middle + 1), bytes, from, to);
+            int order = compareAt(middle, bytes, from, to);
             if (order == 0) {
                 return middle;
             }
@@ -182,6 +215,11 @@ final class KeyTree {
             }
         }
         return ~low;
+    }
+
+    private int compareAt(int index, byte[] bytes, int from, int to) {
+        int table = 2 * values.length;
+        return Arrays.compareUnsigned(keys, table + startOf(index), table + startOf(index + 1), bytes, from, to);
     }
 
     private int startOf(int index) {

@@ -7,6 +7,7 @@ import static java.util.Map.entry;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
+import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +48,12 @@ final class LiveMap extends Entries {
                     call.complete(Results.NULL);
                 } else {
                     in.wrap(in.array(), start, length);
-                    merge(Merges.readOne(new Arguments(call)), call);
+                    if (!tryShort(call, false)) {
+                        merge(Merges.readOne(new Arguments(call)), call);
+                    }
                 }
             }
-            case Combiner.METHOD -> merge(Merges.readCombined(call.arguments()), call);
+            case Combiner.METHOD -> mergeCombined(call);
             case "merge-and-get" -> call.complete(mergeAndGet(call));
             case "get" -> {
                 Arguments arguments = new Arguments(call);
@@ -75,7 +78,11 @@ final class LiveMap extends Entries {
                 store(call, key, old, null);
                 call.complete(Stored.result(old));
             }
-            case "merge-all" -> merge(Merges.readAll(arguments), call);
+            case "merge-all" -> {
+                if (!tryShort(call, true)) {
+                    merge(Merges.readAll(arguments), call);
+                }
+            }
             case "size" -> {
                 arguments.end();
                 call.complete(size());
@@ -133,6 +140,27 @@ final class LiveMap extends Entries {
         call.reserve((long) layout.type().width() * layout.length());
         MergeStep.applyAll(merges, this, call);
         return Stored.result(get(only.key()));
+    }
+
+    private boolean tryShort(Invocation call, boolean isMergeAll) {
+        // Earlier versions reserved other amounts.
+        ShortMerges merges = call.isBeforeVersion3() ? null : ShortMerges.of(call.arguments(), isMergeAll);
+        boolean merged = merges != null && merges.tryApply(this, call);
+        if (merged) {
+            call.complete(Results.NULL);
+        }
+        return merged;
+    }
+
+    private void mergeCombined(Invocation call) {
+        ShortMerges merges = ShortMerges.readCombined(call.arguments());
+        if (merges == null) {
+            merge(Merges.readCombined(call.arguments()), call);
+        } else if (merges.tryApply(this, call)) {
+            call.complete(Results.NULL);
+        } else {
+            throw new Refusal(Status.BAD_ARGUMENT, "these merges must run one by one");
+        }
     }
 
     private void merge(Merges merges, Invocation call) {

@@ -29,8 +29,7 @@ final class MergeStep {
     /** Merges into every key or none. Room is asked for all keys at once, so that a group need not grant it by degrees. */
     static void applyAll(Merges merges, Entries map, Invocation call) {
         List<MergeStep> steps = stepsOf(merges, map);
-        // An open snapshot remembers each key that changes, and cannot be given up in the middle of a call.
-        long room = merges.isWide() ? (long) MapImage.HEAP_BYTES_PER_OLD_VALUE * steps.size() : 0;
+        long room = Merges.roomForOldValues(steps.size());
         for (MergeStep step : steps) {
             room += step.roomForDenseForm();
         }
@@ -40,7 +39,7 @@ final class MergeStep {
         long growth = 0;
         long roomForLayers = 0;
         for (MergeStep step : steps) {
-            roomForLayers += step.check();
+            roomForLayers += step.check(call.isBeforeVersion3());
             newKeys += step.old == null ? 1 : 0;
             growth += Entries.growth(step.key, step.old, step.mergedWeight(call.isVersion1()));
         }
@@ -82,13 +81,17 @@ final class MergeStep {
     }
 
     /** Returns the room that an exact sum needs beyond its dense form. */
-    private long check() {
+    private long check(boolean beforeVersion3) {
         if (old == null) {
-            return Footprint.atMost(total.growthBeyondFirst());
+            long room = total.roomToStart(beforeVersion3);
+            return beforeVersion3 ? Footprint.atMost(room) : room;
         }
         checkLayout(old);
-        total.checkOverflow(accumulatorOf(old), key);
-        return Math.max(total.denseLayerBytes(), Footprint.atMost(total.growthOf(accumulatorOf(old))));
+        Accumulator sum = accumulatorOf(old);
+        total.checkOverflow(sum, key);
+        return beforeVersion3
+                ? Math.max(total.leastRoomInVersion2(), Footprint.atMost(total.growthInVersion2(sum)))
+                : total.roomToMergeInto(sum);
     }
 
     /** Only a short value is merged before its room has been granted. */

@@ -37,9 +37,15 @@ final class Merges implements Partial {
                 if (call.method().is(MERGE)) {
                     return readOne(new Arguments("merge", argumentsOf(call)));
                 }
-                return call.method().is(MERGE_ALL) && !hasWideMap(argumentsOf(call))
-                        ? readAll(new Arguments("merge-all", argumentsOf(call)))
+                if (!call.method().is(MERGE_ALL)) {
+                    return null;
+                }
+                Partial brief = call.argumentsLength() <= ShortMerges.MAX_COMBINED_BYTES
+                        ? ShortMerges.of(argumentsOf(call), true)
                         : null;
+                return brief != null || hasWideMap(argumentsOf(call))
+                        ? brief
+                        : readAll(new Arguments("merge-all", argumentsOf(call)));
             } catch (Refusal | MalformedException e) {
                 return null;
             }
@@ -48,7 +54,9 @@ final class Merges implements Partial {
         @Override
         public Partial read(byte[] bytes, int offset, int length) {
             try {
-                return readCombined(new ByteReader(bytes, offset, length));
+                ByteReader in = new ByteReader(bytes, offset, length);
+                Partial brief = ShortMerges.readCombined(in);
+                return brief != null ? brief : readCombined(in);
             } catch (Refusal e) {
                 throw new MalformedException("bad combined merges: " + e.getMessage());
             }
@@ -115,6 +123,11 @@ final class Merges implements Partial {
         List<Part> parts = count > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
         parts.forEach(part -> merge.checkFits(part.total.layout(), arguments));
         return new Merges(merge, true, parts, 1);
+    }
+
+    /** An open snapshot remembers each key that changes, and cannot be given up in the middle of a wide call. */
+    static long roomForOldValues(int keys) {
+        return keys > MAX_UNPACKED_KEYS ? (long) MapImage.HEAP_BYTES_PER_OLD_VALUE * keys : 0;
     }
 
     private static boolean hasWideMap(ByteReader arguments) {

@@ -31,7 +31,9 @@ final class OpenRound {
     static OpenRound of(Contributions first, Invocation call) {
         Contributions.Target target = first.target();
         Total total = first.total();
-        call.reserve((long) Long.BYTES * total.layout().length() + total.growthBeyondFirst() + target.parties() / 8);
+        call.reserve((long) Long.BYTES * total.layout().length()
+                + total.roomToStart(call.isBeforeVersion3())
+                + target.parties() / 8);
         BitSet counted = new BitSet();
         first.contributors().forEach(counted::set);
         return new OpenRound(target.round(), target.parties(), target.merge(), counted, total.toAccumulator());
@@ -46,7 +48,10 @@ final class OpenRound {
                     "cannot add " + total.layout() + " to round " + number + ", which holds " + accumulator.layout());
         }
         total.checkOverflow(accumulator, "round " + number);
-        call.reserve(total.growthOf(accumulator));
+        call.reserveFootprint(
+                call.isBeforeVersion3()
+                        ? Footprint.atMost(total.growthInVersion2(accumulator))
+                        : total.roomToMergeInto(accumulator));
         total.mergeInto(accumulator, false);
         more.contributors().forEach(counted::set);
         count += more.members();

@@ -2,7 +2,8 @@ package io.muster.objects;
 
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.Operand;
-import io.muster.objects.vectors.Term;
+import io.muster.objects.vectors.ShortSum;
+import io.muster.objects.vectors.ShortValue;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>byte[] or {@link ChunkedResult}: any value, as the unchanging canonical result that {@code get} returns;
  *   <li>long[]: a short vector of longs that has been merged into;
- *   <li>{@link ShortSum}: a floating sum of a few elements, encoded with what its rounding would lose;
+ *   <li>{@link ShortSum}: a floating sum of a few elements, with what its rounding would lose;
  *   <li>{@link Accumulator}: a longer array that has been merged into.
  * </ul>
  *
@@ -25,20 +26,12 @@ import org.jspecify.annotations.Nullable;
  * see depends on that.
  */
 final class Stored {
-    static final int LONGEST_SHORT_ARRAY = 63;
+    static final int LONGEST_SHORT_ARRAY = ShortValue.MAX_LENGTH;
 
     private static final int LONGEST_WHOLE_RESULT = 2 * ChunkedResult.CHUNK_BYTES + 1024;
     private static final int DOUBLE_RESULT_BYTES = 2 + Double.BYTES;
 
     private Stored() {}
-
-    private static final class ShortSum {
-        final byte[] encoded;
-
-        ShortSum(byte[] encoded) {
-            this.encoded = encoded;
-        }
-    }
 
     /** The form in which to keep a canonical result. */
     static Object of(byte[] result) {
@@ -51,12 +44,8 @@ final class Stored {
             return merged;
         } else if (merged.layout().tag() == Values.LONGS) {
             return merged.toLongs();
-        } else if (merged.isPlain()) {
-            return merged.encodeResult();
         }
-        ByteWriter out = new ByteWriter(32 + 2 * Double.BYTES * merged.layout().length());
-        merged.writeTo(out);
-        return new ShortSum(out.toArray());
+        return merged.isPlain() ? merged.encodeResult() : ShortSum.of(merged);
     }
 
     /** A number or an array, ready for a merge: the value itself if it is an accumulator, and otherwise a copy. */
@@ -64,10 +53,9 @@ final class Stored {
         if (value instanceof Accumulator accumulator) {
             return accumulator;
         }
-        return Accumulator.of(
-                value instanceof ShortSum sum
-                        ? Term.read(new ByteReader(sum.encoded))
-                        : Operand.read(Results.valueOf(result(value))));
+        return value instanceof ShortSum sum
+                ? sum.toAccumulator()
+                : Accumulator.of(Operand.read(Results.valueOf(result(value))));
     }
 
     /** The value as it is now, whatever is merged into it later. */
@@ -75,7 +63,7 @@ final class Stored {
         if (value instanceof Accumulator accumulator) {
             return accumulator.snapshot();
         }
-        return value instanceof long[] longs ? longs.clone() : value;
+        return value instanceof long[] longs ? longs.clone() : value instanceof ShortSum sum ? sum.copy() : value;
     }
 
     /** The readers of a large value get the same array. */
@@ -118,7 +106,7 @@ final class Stored {
                 && (from > 0 || sum.layout().type().width() < Long.BYTES || !sum.isPlain())) {
             return sum.writePiece(out, from, full);
         } else if (value instanceof ShortSum sum) {
-            out.raw(sum.encoded);
+            sum.toAccumulator().writeTo(out);
         } else {
             write(value, out);
         }
@@ -146,6 +134,8 @@ final class Stored {
             return accumulator.layout();
         } else if (value instanceof long[] longs) {
             return Layout.of(ElementType.INT64, longs.length);
+        } else if (value instanceof ShortSum sum) {
+            return sum.layout();
         }
         ByteReader in = head(value);
         int tag = in.u8();
@@ -173,7 +163,7 @@ final class Stored {
         } else if (value instanceof long[] longs) {
             return Footprint.ofArray((long) Long.BYTES * longs.length);
         } else if (value instanceof ShortSum sum) {
-            return 16 + Footprint.ofArray(sum.encoded.length);
+            return sum.bytes();
         }
         return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
     }
@@ -192,6 +182,8 @@ final class Stored {
             return longs.length;
         } else if (value instanceof Accumulator accumulator) {
             return accumulator.layout().length();
+        } else if (value instanceof ShortSum sum) {
+            return sum.layout().isScalar() ? -1 : sum.layout().length();
         }
         ByteReader in = head(value);
         int tag = in.u8();
@@ -199,15 +191,11 @@ final class Stored {
             return -1;
         }
         Layout layout = Layout.read(in, tag);
-        return layout.type().width() == Long.BYTES || value instanceof ShortSum ? layout.length() : -1;
+        return layout.type().width() == Long.BYTES ? layout.length() : -1;
     }
 
     /** Reads an encoded value from its tag. */
     private static ByteReader head(Object value) {
-        if (value instanceof ChunkedResult chunked) {
-            return chunked.head();
-        }
-        // An encoded accumulator has its own tag where a result has its status.
-        return Results.valueOf(value instanceof ShortSum sum ? sum.encoded : (byte[]) value);
+        return value instanceof ChunkedResult chunked ? chunked.head() : Results.valueOf((byte[]) value);
     }
 }

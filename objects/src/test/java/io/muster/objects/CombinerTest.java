@@ -13,9 +13,11 @@ import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,6 +83,89 @@ class CombinerTest {
                 assertThat(restored.reserved).isEqualTo(grouped.reserved);
             }
         }
+    }
+
+    /** Short values take a way of their own, unless one of them is near overflow. */
+    @ParameterizedTest
+    @EnumSource(names = {"INT64", "FLOAT64"})
+    void manyKeysAreMergedExactlyAloneAndInGroups(ElementType type) {
+        for (int trial = 0; trial < TRIALS; trial++) {
+            DoubleSupplier numbers = numbers(type);
+            FakeHost alone = new FakeHost(LiveMap.TYPE);
+            FakeHost grouped = new FakeHost(LiveMap.TYPE);
+            FakeHost restored = new FakeHost(LiveMap.TYPE);
+            Map<String, MergeModel> models = new HashMap<>();
+            for (int phase = 0; phase < 4; phase++) {
+                String op = random.nextInt(4) > 0 ? "sum" : random.nextBoolean() ? "min" : "max";
+                List<byte[]> before = alone.parts();
+                LiveObject.Saved image = alone.object.save();
+                List<Map<String, Object>> calls = Stream.generate(() -> shortValues(type, numbers))
+                        .limit(1 + random.nextInt(4))
+                        .toList();
+                Partial total = null;
+                boolean together = true;
+                for (Map<String, Object> values : calls) {
+                    alone.call("merge-all", values, op);
+                    values.forEach((key, value) -> {
+                        if (models.putIfAbsent(key, new MergeModel(type, shapeOf(key), value)) != null) {
+                            models.get(key).merge(op, value);
+                        }
+                    });
+                    byte[] sent = write(partial("merge-all", values, op));
+                    Partial next = COMBINER.read(sent, 0, sent.length);
+                    together &= total == null || total.absorb(next);
+                    total = total == null ? next : total;
+                }
+                assertThat(FakeHost.partsOf(image, () -> {})).containsExactlyElementsOf(before);
+                restored.reload();
+                for (FakeHost host : List.of(grouped, restored)) {
+                    if (!together
+                            || host.sendEncoded(Combiner.METHOD, write(total)).status() != Status.OK) {
+                        calls.forEach(values -> host.call("merge-all", values, op));
+                    }
+                }
+                Map<String, Object> expected = new TreeMap<>();
+                models.forEach((key, model) -> expected.put(key, model.value()));
+                assertThat(alone.send("all").result).isEqualTo(Values.result(expected));
+                assertThat(grouped.send("all").result).isEqualTo(Values.result(expected));
+                assertThat(restored.parts()).containsExactlyElementsOf(grouped.parts());
+                assertThat(restored.reserved).isEqualTo(grouped.reserved);
+            }
+            models.keySet().forEach(key -> alone.call("remove", key));
+            assertThat(alone.object.bytes()).isEqualTo(LiveMap.TYPE.create().bytes());
+        }
+    }
+
+    private Map<String, Object> shortValues(ElementType type, DoubleSupplier numbers) {
+        Map<String, Object> values = new HashMap<>();
+        for (int left = random.nextInt(150); left > 0; left--) {
+            String key = "feature-".repeat(random.nextInt(3) * 5) + random.nextInt(60);
+            Number[] elements = new Number[shapeOf(key) == null ? 1 : shapeOf(key)[0]];
+            Arrays.setAll(elements, i -> numberOf(type, numbers));
+            values.put(key, MergeModel.valueOf(type, shapeOf(key), elements));
+        }
+        return values;
+    }
+
+    private static int[] shapeOf(String key) {
+        int length = Math.floorMod(key.hashCode(), 4);
+        return length == 0 ? null : new int[] {length};
+    }
+
+    private static Number numberOf(ElementType type, DoubleSupplier numbers) {
+        double number = numbers.getAsDouble();
+        return type.isFloating() ? (Number) number : (Number) (long) number;
+    }
+
+    @Test
+    void manyKeysThatCouldOverflowInSomeOrderAreNotCombined() {
+        Partial cancelling = partial("merge-all", Map.of("a", 1, "k", 1L << 62));
+        assertThat(cancelling.absorb(partial("merge-all", Map.of("k", -1L << 61))))
+                .isTrue();
+        assertThat(cancelling.absorb(partial("merge-all", Map.of("k", -1L << 61))))
+                .isFalse();
+        map.call("put", "k", 1L << 62);
+        assertRefused(Status.BAD_ARGUMENT, cancelling);
     }
 
     @Test
@@ -237,20 +322,17 @@ class CombinerTest {
                                     .toArray());
         }
         Number[] elements = new Number[length];
-        for (int i = 0; i < length; i++) {
-            double number = numbers.getAsDouble();
-            elements[i] = type.isFloating() ? (Number) number : (Number) (long) number;
-        }
+        Arrays.setAll(elements, i -> numberOf(type, numbers));
         return MergeModel.valueOf(type, shape, elements);
     }
 
-    private static Partial partial(String method, Object... arguments) {
+    static Partial partial(String method, Object... arguments) {
         ByteWriter call = new ByteWriter().u8(0).varint(0).varint(0);
         Operation.begin(call, "map", "m", method).raw(FakeHost.encode(arguments));
         return COMBINER.of(new CallView().wrap(call.array(), 0, call.size()));
     }
 
-    private static byte[] write(Partial partial) {
+    static byte[] write(Partial partial) {
         ByteWriter out = new ByteWriter();
         partial.writeTo(out);
         return out.toArray();

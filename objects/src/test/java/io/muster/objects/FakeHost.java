@@ -42,6 +42,7 @@ final class FakeHost implements Context {
     final List<String> wakes = new ArrayList<>();
     LiveObject object;
     boolean version1;
+    boolean version2;
     long reserved;
     private long now;
     private long alarm = -1;
@@ -170,6 +171,11 @@ final class FakeHost implements Context {
         @Override
         public boolean isVersion1() {
             return version1;
+        }
+
+        @Override
+        public boolean isBeforeVersion3() {
+            return version1 || version2;
         }
 
         @Override

@@ -98,15 +98,39 @@ class StoredValuesTest {
         int length = 1 << 17;
         map.call("merge", "k", new SparseDoubles(length, new int[] {0}, new double[] {1}));
         assertReserved(map, 8L * length);
-        int[] everyChunk = IntStream.range(0, 128).map(i -> i << 10).toArray();
-        double[] values = new double[everyChunk.length];
-        for (double value : new double[] {1, 0x1p-100, 0x1p-200, 0x1p-200}) {
-            Arrays.fill(values, value);
-            map.call("merge", "k", new SparseDoubles(length, everyChunk, values));
-        }
-        assertReserved(map, 3 * 8L * length);
         map.call("remove", "k");
         assertThat(map.object.bytes()).isEqualTo(LiveMap.TYPE.create().bytes());
+    }
+
+    @Test
+    void sparseTermsOfAnyRangeAddNoMoreThanTheyReserve() {
+        int[] everyChunk = IntStream.range(0, 128).map(i -> i << 10).toArray();
+        map.call("merge", "k", new SparseDoubles(1 << 17, new int[0], new double[0]));
+        for (int members : new int[] {1, 1, 1, 1, 40, 100, 1}) {
+            Partial total = null;
+            for (int member = 0; member < members; member++) {
+                double[] weights =
+                        random.doubles(128).map(x -> Math.exp(-700 * x)).toArray();
+                Partial next = CombinerTest.partial("merge", "k", new SparseDoubles(1 << 17, everyChunk, weights));
+                assertThat(total == null || total.absorb(next)).isTrue();
+                total = total == null ? next : total;
+            }
+            long slack = map.reserved - map.object.bytes();
+            map.sendEncoded(Combiner.METHOD, CombinerTest.write(total)).value();
+            assertThat(map.reserved - map.object.bytes()).isGreaterThanOrEqualTo(slack);
+        }
+        assertThat(map.object.bytes()).isBetween(16L << 17, 19L << 17);
+    }
+
+    @Test
+    void version2ReservesALayerForEachChunkThatASparseTermDeepens() {
+        map.version2 = true;
+        map.call("set", "k", new double[1 << 17]);
+        map.reserved = 0;
+        for (double value : new double[] {1, 0x1p-100, 0x1p-200, 0x1p-200}) {
+            map.call("merge", "k", new SparseDoubles(1 << 17, new int[] {0}, new double[] {value}));
+        }
+        assertThat(map.reserved).isEqualTo(2 * (24 + 8 * 1024));
     }
 
     private static void assertHolds(byte[] value, FakeHost host, String write, String read) {

@@ -241,6 +241,11 @@ final class ObjectHost implements Invocation {
     }
 
     @Override
+    public void requireFree(long bytes) {
+        account.requireFree(bytes);
+    }
+
+    @Override
     public boolean isVersion1() {
         return account.isVersion1();
     }

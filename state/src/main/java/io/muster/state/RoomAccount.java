@@ -119,6 +119,13 @@ final class RoomAccount {
         }
     }
 
+    /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
+    void requireFree(long bytes) {
+        if (bytes > 0 && room != null && checked && !fits(room, data + bytes, data + bytes + records)) {
+            throw shortage();
+        }
+    }
+
     /** Throws {@link Refusal} if a new result of this length may not be recorded. */
     void checkResult(int length) {
         check(0, costOfResult(length));

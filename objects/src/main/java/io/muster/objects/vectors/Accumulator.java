@@ -62,6 +62,15 @@ public final class Accumulator {
         return new Accumulator(first.layout, index -> first.chunk(index).lasting(), first.magnitude());
     }
 
+    static Accumulator of(Layout layout, FloatingChunk only) {
+        return new Accumulator(layout, index -> only, 0);
+    }
+
+    /** The one chunk of a short floating sum. */
+    FloatingChunk onlyChunk() {
+        return (FloatingChunk) chunks[0];
+    }
+
     public Layout layout() {
         return layout;
     }
@@ -93,11 +102,27 @@ public final class Accumulator {
         return hasRoomFor(added, true);
     }
 
-    /**
-     * The heap that adding a floating term will take. Layers below the second are left out for a dense term, as
-     * {@link Total#denseLayerBytes} covers those.
-     */
-    long growthBy(Term term) {
+    /** The heap that a floating sum's chunks will take for second layers, where a term reaches those that have none. */
+    long secondLayerBytes(Term term) {
+        long bytes = 0;
+        if (term instanceof Operand sparse && sparse.isSparse()) {
+            for (int i = 0; i < sparse.count(); i = sparse.countBefore((sparse.chunkOf(i) + 1) * Chunk.LENGTH)) {
+                bytes += secondLayerBytes(chunks[sparse.chunkOf(i)]);
+            }
+        } else {
+            for (Chunk chunk : chunks) {
+                bytes += secondLayerBytes(chunk);
+            }
+        }
+        return bytes;
+    }
+
+    private static int secondLayerBytes(Chunk chunk) {
+        return chunk instanceof FloatingChunk floating && floating.isPlain() ? floating.layerBytes() : 0;
+    }
+
+    /** What version 2 took a floating term to add: one layer for each chunk at most. */
+    long growthInVersion2(Term term) {
         long growth = 0;
         if (term instanceof Operand sparse && sparse.isSparse()) {
             for (int i = 0, counted = -1; i < sparse.count(); i++) {
@@ -111,12 +136,9 @@ public final class Accumulator {
                     counted = index;
                 }
             }
-        } else {
-            for (Chunk chunk : chunks) {
-                growth += ((FloatingChunk) chunk).isPlain() ? ((FloatingChunk) chunk).layerBytes() : 0;
-            }
+            return growth;
         }
-        return growth;
+        return secondLayerBytes(term);
     }
 
     /** Adds as version 1 of the log did, rounding each floating sum, to an accumulator that has seen no other sum. */

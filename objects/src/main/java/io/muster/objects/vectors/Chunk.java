@@ -37,13 +37,13 @@ abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
         return type.isFloating() ? FloatingChunk.read(in, length) : IntegerChunk.read(in, length);
     }
 
-    /** Steps over what {@link #writeExact} wrote, checking its form. */
-    static void skip(ElementType type, ByteReader in, int length) {
+    /** Steps over what {@link #writeExact} wrote, checking its form. Returns its part of {@link Term#layerBytes}. */
+    static int skip(ElementType type, ByteReader in, int length) {
         if (type.isFloating()) {
-            FloatingChunk.skip(in, length);
-        } else {
-            IntegerChunk.skip(in, length);
+            return FloatingChunk.skip(in, length);
         }
+        IntegerChunk.skip(in, length);
+        return 0;
     }
 
     /** For one that was just decoded, a chunk with its contents that may be kept. */

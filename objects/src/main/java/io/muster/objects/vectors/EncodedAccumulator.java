@@ -8,9 +8,12 @@ final class EncodedAccumulator extends Term {
     /** Where each chunk starts, and the last one ends. */
     private final int[] offsets;
 
-    private EncodedAccumulator(Layout layout, ByteReader in, int start, int[] offsets) {
+    private final long layerBytes;
+
+    private EncodedAccumulator(Layout layout, ByteReader in, int start, int[] offsets, long layerBytes) {
         super(layout, in.array(), start, in.position());
         this.offsets = offsets;
+        this.layerBytes = layerBytes;
     }
 
     public static EncodedAccumulator read(ByteReader in) {
@@ -18,16 +21,22 @@ final class EncodedAccumulator extends Term {
         Layout layout = Layout.read(in, in.u8());
         int[] offsets = new int[Chunk.countOf(layout) + 1];
         offsets[0] = in.position();
+        long layerBytes = 0;
         for (int index = 0; index < offsets.length - 1; index++) {
-            Chunk.skip(layout.type(), in, Chunk.lengthOf(layout, index));
+            layerBytes += Chunk.skip(layout.type(), in, Chunk.lengthOf(layout, index));
             offsets[index + 1] = in.position();
         }
-        return new EncodedAccumulator(layout, in, start, offsets);
+        return new EncodedAccumulator(layout, in, start, offsets, layerBytes);
     }
 
     @Override
     long magnitude() {
         return Long.MAX_VALUE;
+    }
+
+    @Override
+    long layerBytes() {
+        return layerBytes;
     }
 
     @Override

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * is left. Nothing is lost, so the order of additions cannot show once the value is rounded. Two layers are enough
  * while an element's terms and their sum span less than about 100 bits, and some 50 for the whole range of a double.
  *
- * <p>The first layer is the ordinary sum, which gives a zero its sign.
+ * <p>The first layer is the ordinary sum, which gives a zero its sign. Those below the second are {@link Layer}s, which
+ * take room only for the elements that reach them.
  */
 final class FloatingChunk extends Chunk {
     /** {@link #excess} counts in units of two to this power. */
@@ -24,71 +25,118 @@ final class FloatingChunk extends Chunk {
 
     private static final int HEAP_BYTES_WHEN_EMPTY = 56;
     private static final int HEAP_BYTES_PER_LAYER = 24;
-    private static final double[] ZEROS = new double[LENGTH];
-    private static final ThreadLocal<FloatingChunk> DECODED = ThreadLocal.withInitial(() -> new FloatingChunk(LENGTH));
+    private static final Layer[] NO_LAYERS = {};
+    private static final ThreadLocal<Decoding> DECODING = ThreadLocal.withInitial(Decoding::new);
 
-    private int length;
+    private final int length;
 
-    /** The first {@link #depth} are in use. Only a chunk that is reused for decoding has more, or longer ones. */
-    private double[][] layers = {};
+    // In a chunk that has just been decoded, these two are its thread's, and may be longer than it.
+    private double[] first;
+    private double @Nullable [] second;
 
-    private int depth;
+    private Layer[] lower = NO_LAYERS;
 
     /** What would overflow the layers: a whole number of units, or else the sum of the infinities and NaNs. */
-    private double @Nullable [] excess;
+    private @Nullable Layer excess;
 
     /** False only if the first layer is finite and far from overflow. */
     private boolean mayHoldLarge;
 
-    private FloatingChunk(int length) {
+    private static final class Decoding {
+        final double[] first = new double[LENGTH];
+        final double[] second = new double[LENGTH];
+    }
+
+    private FloatingChunk(int length, double[] first) {
         this.length = length;
+        this.first = first;
     }
 
     static FloatingChunk zeros(int length) {
-        FloatingChunk chunk = reused(length, 1);
-        Arrays.fill(chunk.layers[0], 0, length, 0);
+        FloatingChunk chunk = new FloatingChunk(length, DECODING.get().first);
+        Arrays.fill(chunk.first, 0, length, 0);
         return chunk;
     }
 
     static FloatingChunk decode(Elements elements, int from, int length) {
-        FloatingChunk chunk = reused(length, 1);
+        FloatingChunk chunk = new FloatingChunk(length, DECODING.get().first);
         chunk.mayHoldLarge = elements.holdsLarge(from, length);
-        LayerCodec.widen(elements, from, chunk.layers[0], length);
+        LayerCodec.widen(elements, from, chunk.first, length);
         return chunk;
     }
 
     static FloatingChunk read(ByteReader in, int length) {
-        FloatingChunk chunk = reused(length, readDepth(in));
-        chunk.mayHoldLarge = LayerCodec.read(in, chunk.layers[0], length);
-        for (int layer = 1; layer < chunk.depth; layer++) {
-            LayerCodec.read(in, chunk.layers[layer], length);
+        int depth = readDepth(in);
+        Decoding arrays = DECODING.get();
+        FloatingChunk chunk = new FloatingChunk(length, arrays.first);
+        chunk.mayHoldLarge = LayerCodec.read(in, arrays.first, length);
+        if (depth >= USUAL_DEPTH) {
+            LayerCodec.read(in, arrays.second, length);
+            chunk.second = arrays.second;
         }
-        if (in.bool()) {
-            chunk.excess = new double[length];
-            LayerCodec.read(in, chunk.excess, length);
+        if (depth > USUAL_DEPTH) {
+            chunk.lower = new Layer[depth - USUAL_DEPTH];
+            Arrays.setAll(chunk.lower, layer -> LayerCodec.readLower(in, length));
+        }
+        chunk.excess = in.bool() ? LayerCodec.readLower(in, length) : null;
+        return chunk;
+    }
+
+    /** Returns the heap that its numbers take as lower layers. */
+    static int skip(ByteReader in, int length) {
+        int bytes = 0;
+        for (int left = readDepth(in); left > 0; left--) {
+            bytes += LayerCodec.skip(in, length);
+        }
+        return bytes + (in.bool() ? LayerCodec.skip(in, length) : 0);
+    }
+
+    /** From what {@link #toCells} gave. */
+    static FloatingChunk ofCells(double[] cells, int length, boolean hasExcess) {
+        FloatingChunk chunk = new FloatingChunk(length, Arrays.copyOf(cells, length));
+        int end = cells.length - (hasExcess ? length : 0);
+        chunk.second = Arrays.copyOfRange(cells, length, 2 * length);
+        for (int at = 2 * length; at < end; at += length) {
+            chunk.addLayer(Layer.of(Arrays.copyOfRange(cells, at, at + length)));
+        }
+        chunk.excess = hasExcess ? Layer.of(Arrays.copyOfRange(cells, end, cells.length)) : null;
+        for (double element : chunk.first) {
+            chunk.mayHoldLarge |= !ShortSum.isOrdinary(element);
         }
         return chunk;
     }
 
-    static void skip(ByteReader in, int length) {
-        for (int left = readDepth(in); left > 0; left--) {
-            LayerCodec.skip(in, length);
+    /** A sum's layers one after another, and then any excess. */
+    double[] toCells() {
+        double[] cells = Arrays.copyOf(first, length * (USUAL_DEPTH + lower.length + (hasExcess() ? 1 : 0)));
+        System.arraycopy(second(), 0, cells, length, length);
+        for (int layer = 0; layer < lower.length; layer++) {
+            System.arraycopy(lower[layer].elements(), 0, cells, length * (USUAL_DEPTH + layer), length);
         }
-        if (in.bool()) {
-            LayerCodec.skip(in, length);
+        if (excess != null) {
+            System.arraycopy(excess.elements(), 0, cells, cells.length - length, length);
         }
+        return cells;
+    }
+
+    boolean hasExcess() {
+        return excess != null;
     }
 
     @Override
     void writeExact(ByteWriter out, ElementType type) {
-        boolean isDense = LayerCodec.writeFirst(out.u8(depth), layers[0], type == ElementType.FLOAT32 && isPlain());
-        for (int layer = 1; layer < depth; layer++) {
+        out.u8(second == null ? 1 : USUAL_DEPTH + lower.length);
+        boolean isDense = LayerCodec.writeFirst(out, first, type == ElementType.FLOAT32 && isPlain());
+        if (second != null) {
             // So that a benchmark's round numbers cost what real data does, a second layer of zeros is not left out.
-            LayerCodec.writeLower(out, layers[layer], layer == 1 && isDense && type == ElementType.FLOAT64);
+            LayerCodec.writeSecond(out, second, isDense && type == ElementType.FLOAT64);
+        }
+        for (Layer layer : lower) {
+            LayerCodec.writeLower(out, layer, length);
         }
         out.bool(excess != null);
         if (excess != null) {
-            LayerCodec.writeLower(out, excess, false);
+            LayerCodec.writeLower(out, excess, length);
         }
     }
 
@@ -100,70 +148,80 @@ final class FloatingChunk extends Chunk {
 
     @Override
     Chunk lasting() {
-        return copy();
+        first = Arrays.copyOf(first, length);
+        second = second == null ? null : Arrays.copyOf(second, length);
+        return this;
     }
 
     @Override
     Chunk copy() {
-        FloatingChunk copy = new FloatingChunk(length);
-        copy.layers = new double[depth][];
-        Arrays.setAll(copy.layers, layer -> Arrays.copyOf(layers[layer], length));
-        copy.depth = depth;
-        copy.excess = excess == null ? null : excess.clone();
+        FloatingChunk copy = new FloatingChunk(length, first);
+        copy.second = second;
+        if (lower.length > 0) {
+            copy.lower = new Layer[lower.length];
+            Arrays.setAll(copy.lower, layer -> lower[layer].copy());
+        }
+        copy.excess = excess == null ? null : excess.copy();
         copy.mayHoldLarge = mayHoldLarge;
-        return copy;
+        return copy.lasting();
     }
 
     @Override
     int bytes() {
-        return HEAP_BYTES_WHEN_EMPTY + (depth + (excess == null ? 0 : 1)) * layerBytes();
+        int bytes = HEAP_BYTES_WHEN_EMPTY + (second == null ? 1 : 2) * layerBytes();
+        for (Layer layer : lower) {
+            bytes += layer.bytes();
+        }
+        return bytes + (excess == null ? 0 : excess.bytes());
     }
 
+    /** What the first layer takes, or the second. */
     int layerBytes() {
         return HEAP_BYTES_PER_LAYER + Double.BYTES * length;
     }
 
     /** Whether the first layer is all that there is. */
     boolean isPlain() {
-        return depth == 1 && excess == null;
+        return second == null && excess == null;
     }
 
     /** Whether adding to an element would take another layer. */
     boolean wouldGrow(int place, double added) {
-        if (depth < USUAL_DEPTH || (excess == null && (isLarge(added) || isLarge(layers[0][place])))) {
+        if (second == null || (excess == null && (isLarge(added) || isLarge(first[place])))) {
             return true;
         }
-        for (int layer = 0; layer < depth && added != 0; layer++) {
-            added = errorOfSum(layers[layer][place], added);
+        added = added == 0 ? 0 : errorOfSum(first[place], added);
+        added = added == 0 ? 0 : errorOfSum(second[place], added);
+        for (int layer = 0; layer < lower.length && added != 0; layer++) {
+            added = errorOfSum(lower[layer].get(place), added);
         }
         return added != 0;
     }
 
     @Override
     void set(int place, Elements elements, int i) {
-        layers[0][place] = elements.doubleAt(i);
-        mayHoldLarge |= elements.holdsLarge(i, 1);
+        first[place] = elements.doubleAt(i);
+        mayHoldLarge |= !ShortSum.isOrdinary(first[place]);
     }
 
     @Override
     void add(int place, Elements elements, int i) {
-        mayHoldLarge |= elements.holdsLarge(i, 1);
-        double added = withoutExcess(place, elements.doubleAt(i));
-        layers[0][place] = withoutExcess(place, layers[0][place]);
-        for (int layer = 0; layer < USUAL_DEPTH || added != 0; layer++) {
-            if (layer == depth) {
-                addLayer(ZEROS);
-            }
-            double held = layers[layer][place];
-            layers[layer][place] = held + added;
-            added = errorOfSum(held, added);
-        }
+        double added = elements.doubleAt(i);
+        double held = withoutExcess(place, first[place]);
+        mayHoldLarge |= !ShortSum.isOrdinary(added);
+        added = withoutExcess(place, added);
+        first[place] = held + added;
+        double error = errorOfSum(held, added);
+        double[] errors = second();
+        held = errors[place];
+        errors[place] = held + error;
+        addBelow(0, place, errorOfSum(held, error));
     }
 
     /** Adds to one element of a plain chunk, and rounds. */
     void addRounding(int place, Elements elements, int i) {
-        layers[0][place] += elements.doubleAt(i);
-        mayHoldLarge |= isLarge(layers[0][place]) || elements.holdsLarge(i, 1);
+        first[place] += elements.doubleAt(i);
+        mayHoldLarge |= isLarge(first[place]) || elements.holdsLarge(i, 1);
     }
 
     /**
@@ -172,7 +230,6 @@ final class FloatingChunk extends Chunk {
      * @return whether no -0.0 is left
      */
     boolean addZeros(Operand sparse, int from) {
-        double[] first = layers[0];
         boolean noneLeft = true;
         for (int place = 0, given = sparse.countBefore(from); place < length; place++) {
             if (given < sparse.count() && sparse.indexAt(given) == from + place) {
@@ -194,15 +251,16 @@ final class FloatingChunk extends Chunk {
             return;
         }
         if (!isPlain()) {
-            layers = new double[][] {rounded(type.width())};
-            depth = 1;
+            first = rounded(type.width());
+            second = null;
+            lower = NO_LAYERS;
             excess = null;
             mayHoldLarge = true;
         }
         if (merge == Merge.MIN) {
-            min(layers[0], offered.layers[0]);
+            min(first, offered.first);
         } else {
-            max(layers[0], offered.layers[0]);
+            max(first, offered.first);
         }
     }
 
@@ -213,34 +271,66 @@ final class FloatingChunk extends Chunk {
         return (a - (sum - partOfB)) + (b - partOfB);
     }
 
+    /** Each of the offered layers is added to the one at its own depth, and the errors are carried down. */
     private void add(FloatingChunk offered) {
         if (mayHoldLarge) {
-            takeExcess(layers[0]);
-            takeExcess(offered.layers[0]);
+            takeExcess(first);
+            takeExcess(offered.first);
         }
         if (offered.excess != null) {
-            double[] own = excess();
-            for (int i = 0; i < length; i++) {
-                own[i] += offered.excess[i];
+            Layer own = excess();
+            for (int entry = 0; entry < offered.excess.count(); entry++) {
+                own.add(offered.excess.placeAt(entry), offered.excess.valueAt(entry));
             }
         }
-        for (int layer = 0; layer < offered.depth; layer++) {
-            addFrom(layer, offered.layers[layer]);
+        addKeepingErrors(first, offered.first);
+        addToSecond(offered.first);
+        if (offered.second != null) {
+            addToSecond(offered.second);
+        }
+        for (int top = 0; top < offered.lower.length; top++) {
+            Layer layer = offered.lower[top];
+            if (top == lower.length) {
+                addLayer(layer);
+            } else if (layer.isDense()) {
+                addBelow(top, layer.elements());
+            } else {
+                for (int entry = 0; entry < layer.count(); entry++) {
+                    addBelow(top, layer.placeAt(entry), layer.valueAt(entry));
+                }
+            }
         }
     }
 
-    /** Adds to a layer, and carries the errors down. */
-    private void addFrom(int top, double[] carried) {
-        for (int layer = top; layer < depth; layer++) {
-            addKeepingErrors(layers[layer], carried);
-            if (layer >= USUAL_DEPTH - 1 && areZeros(carried)) {
+    private void addToSecond(double[] carried) {
+        if (second == null) {
+            second = Arrays.copyOf(carried, length);
+        } else {
+            addKeepingErrors(second, carried);
+            addBelow(0, carried);
+        }
+    }
+
+    private void addBelow(int top, double[] carried) {
+        for (int layer = top; Layer.nextNotZero(carried, 0, length) < length; layer++) {
+            if (layer == lower.length) {
+                addLayer(Layer.of(Arrays.copyOf(carried, length)));
                 return;
             }
+            lower[layer].addKeepingErrors(carried);
         }
-        addLayer(carried);
     }
 
-    private static void addKeepingErrors(double[] sums, double[] added) {
+    private void addBelow(int top, int place, double carried) {
+        for (int layer = top; carried != 0; layer++) {
+            if (layer == lower.length) {
+                addLayer(new Layer(length));
+            }
+            carried = lower[layer].add(place, carried);
+        }
+    }
+
+    static void addKeepingErrors(double[] sums, double[] added) {
         for (int i = 0, end = Math.min(sums.length, added.length); i < end; i++) {
             double a = sums[i];
             double b = added[i];
@@ -261,13 +351,16 @@ final class FloatingChunk extends Chunk {
         }
     }
 
-    private void addLayer(double[] contents) {
-        layers = Arrays.copyOf(layers, depth + 1);
-        layers[depth++] = Arrays.copyOf(contents, length);
+    private void addLayer(Layer layer) {
+        lower = Arrays.copyOf(lower, lower.length + 1);
+        lower[lower.length - 1] = layer;
     }
 
-    private boolean areZeros(double[] layer) {
-        return Arrays.equals(layer, 0, length, ZEROS, 0, length);
+    private double[] second() {
+        if (second == null) {
+            second = new double[length];
+        }
+        return second;
     }
 
     private static boolean isLarge(double value) {
@@ -287,19 +380,19 @@ final class FloatingChunk extends Chunk {
         }
         boolean isFinite = Double.isFinite(value);
         double units = isFinite ? (double) (long) (value / EXCESS_UNIT) : value;
-        excess()[place] += units;
+        excess().add(place, units);
         return isFinite ? value - units * EXCESS_UNIT : 0;
     }
 
-    private double[] excess() {
+    private Layer excess() {
         if (excess == null) {
-            excess = new double[length];
+            excess = new Layer(length);
         }
         return excess;
     }
 
     private double[] rounded(int width) {
-        return isPlain() ? layers[0] : Rounding.round(layers, excess, width);
+        return isPlain() ? first : Rounding.round(first, second(), lower, excess, width);
     }
 
     private static int readDepth(ByteReader in) {
@@ -308,18 +401,5 @@ final class FloatingChunk extends Chunk {
             throw new MalformedException("a sum has no layers");
         }
         return depth;
-    }
-
-    private static FloatingChunk reused(int length, int depth) {
-        FloatingChunk chunk = DECODED.get();
-        chunk.length = LENGTH;
-        for (chunk.depth = chunk.layers.length; chunk.depth < depth; ) {
-            chunk.addLayer(ZEROS);
-        }
-        chunk.length = length;
-        chunk.depth = depth;
-        chunk.excess = null;
-        chunk.mayHoldLarge = false;
-        return chunk;
     }
 }

@@ -41,8 +41,40 @@ final class LayerCodec {
         return OF_THREAD.get().write(out, layer, holdsFloats ? FLOATS : DOUBLES, false) != ZEROS;
     }
 
-    static void writeLower(ByteWriter out, double[] layer, boolean isDense) {
+    static void writeSecond(ByteWriter out, double[] layer, boolean isDense) {
         OF_THREAD.get().write(out, layer, UPPER_HALVES, isDense);
+    }
+
+    /** The bytes depend only on the layer's elements, and not on how it holds them. */
+    static void writeLower(ByteWriter out, Layer layer, int length) {
+        if (sizeOf(ZEROS, length, layer.count()) >= sizeOf(UPPER_HALVES, length, 0)) {
+            writeSecond(out, layer.elements(), false);
+            return;
+        }
+        int notZero = 0;
+        for (int entry = 0; entry < layer.count(); entry++) {
+            notZero += layer.valueAt(entry) != 0 ? 1 : 0;
+        }
+        int at = out.u8(ZEROS).varint(notZero).reserve(EXCEPTION_BYTES * notZero);
+        for (int entry = 0; at < out.size(); entry++) {
+            if (layer.valueAt(entry) != 0) {
+                at = putException(out.array(), at, layer.placeAt(entry), Double.doubleToLongBits(layer.valueAt(entry)));
+            }
+        }
+    }
+
+    static Layer readLower(ByteReader in, int length) {
+        if (in.peek() != ZEROS) {
+            double[] elements = new double[length];
+            read(in, elements, length);
+            return Layer.of(elements);
+        }
+        in.skip(1);
+        Layer layer = new Layer(length);
+        for (int left = in.upTo(length); left > 0; left--) {
+            layer.add(readPlace(in, length), Double.longBitsToDouble(in.i64()));
+        }
+        return layer;
     }
 
     /** Returns false only if none of the elements is large, as {@link Elements#holdsLarge} has it. */
@@ -64,12 +96,17 @@ final class LayerCodec {
         return mayHoldLarge;
     }
 
-    static void skip(ByteReader in, int length) {
-        in.skip(WIDTH_BY_FORM[readForm(in)] * length);
-        for (int left = in.upTo(length); left > 0; left--) {
+    /** Returns the heap that it takes as a {@link Layer}. */
+    static int skip(ByteReader in, int length) {
+        int form = readForm(in);
+        in.skip(WIDTH_BY_FORM[form] * length);
+        int exceptions = in.upTo(length);
+        for (int left = exceptions; left > 0; left--) {
             readPlace(in, length);
             in.skip(Double.BYTES);
         }
+        return Layer.HEAP_BYTES_WHEN_EMPTY
+                + (form == ZEROS ? Layer.HEAP_BYTES_PER_ENTRY * exceptions : Double.BYTES * length);
     }
 
     /** Copies floats or doubles into the start of a layer. */
@@ -117,11 +154,15 @@ final class LayerCodec {
         int at = out.varint(count).reserve(EXCEPTION_BYTES * count);
         for (int place = 0; at < out.size(); place++) {
             if ((bits[place] & lostBits) != 0) {
-                LittleEndian.putShort(out.array(), at, (short) place);
-                LittleEndian.putLong(out.array(), at + Short.BYTES, bits[place]);
-                at += EXCEPTION_BYTES;
+                at = putException(out.array(), at, place, bits[place]);
             }
         }
+    }
+
+    private static int putException(byte[] bytes, int at, int place, long bits) {
+        LittleEndian.putShort(bytes, at, (short) place);
+        LittleEndian.putLong(bytes, at + Short.BYTES, bits);
+        return at + EXCEPTION_BYTES;
     }
 
     private static int sizeOf(int form, int length, int exceptions) {

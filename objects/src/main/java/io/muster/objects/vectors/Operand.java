@@ -115,6 +115,13 @@ public final class Operand extends Term {
     }
 
     @Override
+    long layerBytes() {
+        long chunks = Math.min(count(), Chunk.countOf(layout));
+        long perElement = isSparse() ? Layer.HEAP_BYTES_PER_ENTRY : Double.BYTES;
+        return Layer.HEAP_BYTES_WHEN_EMPTY * chunks + perElement * count();
+    }
+
+    @Override
     Chunk chunk(int index) {
         int from = index * Chunk.LENGTH;
         int length = Chunk.lengthOf(layout, index);

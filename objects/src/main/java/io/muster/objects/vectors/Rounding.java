@@ -22,17 +22,25 @@ final class Rounding {
 
     private Rounding() {}
 
-    static double[] round(double[][] layers, double @Nullable [] excess, int width) {
-        double[] rounded = new double[layers[0].length];
-        if (layers.length == 2 && width == Double.BYTES) {
-            addOnce(layers[0], layers[1], rounded);
-            for (int i = 0; excess != null && i < rounded.length; i++) {
-                if (excess[i] != 0) {
-                    rounded[i] = round(layers, i, excess[i], width);
-                }
+    static double[] round(double[] first, double[] second, Layer[] lower, @Nullable Layer excess, int width) {
+        double[] rounded = new double[first.length];
+        if (width == Double.BYTES) {
+            addOnce(first, second, rounded);
+            if (lower.length == 0 && excess == null) {
+                return rounded;
             }
-        } else {
-            Arrays.setAll(rounded, i -> round(layers, i, excess == null ? 0 : excess[i], width));
+        }
+        double[] doubts = new double[first.length];
+        for (Layer layer : lower) {
+            for (int entry = 0; entry < layer.count(); entry++) {
+                doubts[layer.placeAt(entry)] += Math.abs(layer.valueAt(entry));
+            }
+        }
+        for (int i = 0; i < rounded.length; i++) {
+            double beyond = excess == null ? 0 : excess.get(i);
+            if (width != Double.BYTES || doubts[i] != 0 || beyond != 0) {
+                rounded[i] = round(first[i], second[i], lower, i, doubts[i], beyond, width);
+            }
         }
         return rounded;
     }
@@ -44,30 +52,25 @@ final class Rounding {
     }
 
     /** As {@code first + second}, except that a second zero leaves -0.0 as it is. */
-    private static double addKeepingSign(double first, double second) {
+    static double addKeepingSign(double first, double second) {
         return first - (0.0 - second);
     }
 
     /** The first two layers nearly always decide. Only if the others could tip the result are all added exactly. */
-    private static double round(double[][] layers, int place, double excess, int width) {
-        double first = layers[0][place];
+    private static double round(
+            double first, double second, Layer[] lower, int place, double below, double excess, int width) {
         if (!Double.isFinite(first) || !Double.isFinite(excess)) {
             return first + excess;
         }
-        double second = layers.length > 1 ? layers[1][place] : 0;
         double sum = addKeepingSign(first, second);
-        double doubt = Math.abs(errorOfSum(first, second));
-        for (int layer = 2; layer < layers.length; layer++) {
-            doubt += Math.abs(layers[layer][place]);
-        }
-        doubt *= MARGIN;
+        double doubt = (Math.abs(errorOfSum(first, second)) + below) * MARGIN;
         if (excess == 0 && width == Double.BYTES && sum - doubt == sum && sum + doubt == sum) {
             return sum;
         }
         if (excess == 0 && width == Float.BYTES && roundsToOneFloat(sum, doubt)) {
             return (float) sum;
         }
-        return roundExactly(layers, place, excess, width);
+        return roundExactly(first, second, lower, place, excess, width);
     }
 
     private static boolean roundsToOneFloat(double sum, double doubt) {
@@ -75,10 +78,13 @@ final class Rounding {
     }
 
     /** Adds the layers as one fixed-point number, in digits of 32 bits with room for their carries. */
-    private static double roundExactly(double[][] layers, int place, double excess, int width) {
+    private static double roundExactly(
+            double first, double second, Layer[] lower, int place, double excess, int width) {
         long[] digits = new long[DIGITS];
-        for (double[] layer : layers) {
-            add(digits, layer[place], 0);
+        add(digits, first, 0);
+        add(digits, second, 0);
+        for (Layer layer : lower) {
+            add(digits, layer.get(place), 0);
         }
         add(digits, excess, FloatingChunk.EXCESS_EXPONENT);
         boolean isNegative = carry(digits) < 0;

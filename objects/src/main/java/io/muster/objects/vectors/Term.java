@@ -47,6 +47,9 @@ public abstract sealed class Term permits Operand, EncodedAccumulator {
     /** For integers, at least the absolute value of every element; {@link Long#MAX_VALUE} stands for any more. */
     abstract long magnitude();
 
+    /** For floating numbers, the heap that they take if they all end in a sum's lower layers. */
+    abstract long layerBytes();
+
     /** Decodes a chunk's worth of the dense form. The result may last only until this thread decodes another. */
     abstract Chunk chunk(int index);
 }

@@ -106,28 +106,45 @@ public final class Total {
     }
 
     /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */
-    public long growthBeyondFirst() {
-        return isFloatingSum() && loneOperand() == null ? layerBytes() : 0;
+    public long roomToStart(boolean beforeVersion3) {
+        if (!isFloatingSum() || loneOperand() != null) {
+            return 0;
+        }
+        return beforeVersion3 ? layerBytes() : layerBytes() + lowerLayerBytes();
     }
 
-    /** About the heap that {@link #mergeInto} will add. It is the same on every replica. */
-    public long growthOf(Accumulator accumulator) {
+    /**
+     * The heap that {@link #mergeInto} may add: any second layers, and every number given, since each may end in a lower
+     * layer of its own. Dense numbers that scatter over many thin layers can take twice this, as their place in the log
+     * allows. It is the same on every replica.
+     */
+    public long roomToMergeInto(Accumulator accumulator) {
         if (!isFloatingSum()) {
             return 0;
         }
-        long growth = merged == null ? 0 : layerBytes();
+        long second = merged == null ? 0 : layerBytes();
         for (Term term : terms) {
-            growth += accumulator.growthBy(term);
+            second += accumulator.secondLayerBytes(term);
+        }
+        return Math.min(second, layerBytes() + (long) Layer.HEAP_BYTES_WHEN_EMPTY * Chunk.countOf(layout))
+                + lowerLayerBytes();
+    }
+
+    /** What version 2 took {@link #mergeInto} to add, which was one layer at most. */
+    public long growthInVersion2(Accumulator accumulator) {
+        if (!isFloatingSum()) {
+            return 0;
+        }
+        long growth = 0;
+        for (Term term : terms) {
+            growth += accumulator.growthInVersion2(term);
         }
         return Math.min(growth, layerBytes());
     }
 
-    /** The layer that a dense term may add to any exact sum. Finding out whether it will would cost a pass over it. */
-    public long denseLayerBytes() {
-        boolean dense = merged != null;
-        for (Term term : terms) {
-            dense |= !(term instanceof Operand operand && operand.isSparse());
-        }
+    /** The least that version 2 reserved in a map: a layer, if any term was dense. */
+    public long leastRoomInVersion2() {
+        boolean dense = terms.stream().anyMatch(term -> !(term instanceof Operand operand && operand.isSparse()));
         return dense && isFloatingSum() ? layerBytes() : 0;
     }
 
@@ -169,6 +186,14 @@ public final class Total {
 
     private long layerBytes() {
         return (long) Double.BYTES * layout.length();
+    }
+
+    private long lowerLayerBytes() {
+        long bytes = merged == null ? 0 : merged.bytes();
+        for (Term term : terms) {
+            bytes += term.layerBytes();
+        }
+        return bytes;
     }
 
     private @Nullable Operand loneOperand() {

@@ -1,0 +1,177 @@
+package io.muster.objects.vectors;
+
+import static io.muster.objects.vectors.FloatingChunk.errorOfSum;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of a chunk's lower layers. Few elements reach those, so it lists the ones that have until half of them do. A term
+ * ends in the first layer that has nothing at its place, so a sum grows by one entry at most for each number added.
+ */
+final class Layer {
+    static final int HEAP_BYTES_WHEN_EMPTY = 80;
+
+    /** A place and a value, with room for the lists to grow by half. */
+    static final int HEAP_BYTES_PER_ENTRY = 16;
+
+    /** More terms than this are added faster by a pass over the whole layer. */
+    private static final int FEW = 24;
+
+    private static final double[] ZEROS = new double[Chunk.LENGTH];
+
+    private final int length;
+
+    /** Where the values belong, rising; null once there is a value for every place. */
+    private short @Nullable [] places;
+
+    private double[] values;
+    private int count;
+
+    /** All zeros. */
+    Layer(int length) {
+        this.length = length;
+        places = new short[1];
+        values = new double[1];
+    }
+
+    /** It may keep the array. */
+    static Layer of(double[] elements) {
+        Layer layer = new Layer(elements.length);
+        layer.become(elements);
+        return layer;
+    }
+
+    /** The first place from the given one that is not zero, or {@code length}. */
+    static int nextNotZero(double[] elements, int from, int length) {
+        int ahead = Arrays.mismatch(elements, from, length, ZEROS, from, length);
+        return ahead < 0 ? length : from + ahead;
+    }
+
+    /** At least the number of elements that are not zero. */
+    int count() {
+        return count;
+    }
+
+    int placeAt(int entry) {
+        return places == null ? entry : places[entry];
+    }
+
+    double valueAt(int entry) {
+        return values[entry];
+    }
+
+    boolean isDense() {
+        return places == null;
+    }
+
+    double get(int place) {
+        int entry = find(place);
+        return entry < 0 ? 0 : values[entry];
+    }
+
+    /** Returns the rounding error. */
+    double add(int place, double added) {
+        int entry = find(place);
+        if (entry < 0) {
+            insert(~entry, place, added);
+            return 0;
+        }
+        double held = values[entry];
+        values[entry] = held + added;
+        return errorOfSum(held, added);
+    }
+
+    /** Adds to every element, and leaves the rounding errors in place of what was added. */
+    void addKeepingErrors(double[] added) {
+        if (!isDense() && areFew(added)) {
+            for (int place = 0; (place = nextNotZero(added, place, length)) < length; place++) {
+                added[place] = add(place, added[place]);
+            }
+            return;
+        }
+        boolean wasDense = isDense();
+        double[] elements = elements();
+        FloatingChunk.addKeepingErrors(elements, added);
+        if (!wasDense) {
+            become(elements);
+        }
+    }
+
+    /** Every element. It is the layer's own array if that is dense. */
+    double[] elements() {
+        if (places == null) {
+            return values;
+        }
+        double[] elements = new double[length];
+        for (int entry = 0; entry < count; entry++) {
+            elements[places[entry]] = values[entry];
+        }
+        return elements;
+    }
+
+    Layer copy() {
+        Layer copy = new Layer(length);
+        copy.places = places == null ? null : Arrays.copyOf(places, count);
+        copy.values = Arrays.copyOf(values, count);
+        copy.count = count;
+        return copy;
+    }
+
+    int bytes() {
+        return HEAP_BYTES_WHEN_EMPTY + (isDense() ? Double.BYTES : HEAP_BYTES_PER_ENTRY) * count;
+    }
+
+    private boolean areFew(double[] terms) {
+        int seen = 0;
+        for (int place = 0; seen <= FEW && (place = nextNotZero(terms, place, length)) < length; place++) {
+            seen++;
+        }
+        return seen <= FEW;
+    }
+
+    private int find(int place) {
+        return places == null ? place : Arrays.binarySearch(places, 0, count, (short) place);
+    }
+
+    private void insert(int entry, int place, double value) {
+        short[] listed = places;
+        if (listed == null || 2 * count >= length) {
+            values = elements();
+            values[place] = value;
+            places = null;
+            count = length;
+            return;
+        }
+        if (count == listed.length) {
+            places = listed = Arrays.copyOf(listed, count + count / 2 + 1);
+            values = Arrays.copyOf(values, listed.length);
+        }
+        System.arraycopy(listed, entry, listed, entry + 1, count - entry);
+        System.arraycopy(values, entry, values, entry + 1, count - entry);
+        listed[entry] = (short) place;
+        values[entry] = value;
+        count++;
+    }
+
+    private void become(double[] elements) {
+        int notZero = 0;
+        for (double element : elements) {
+            notZero += element != 0 ? 1 : 0;
+        }
+        if (2 * notZero > length) {
+            places = null;
+            values = elements;
+            count = length;
+            return;
+        }
+        short[] listed = places = new short[notZero];
+        values = new double[notZero];
+        count = 0;
+        for (int place = 0; count < notZero; place++) {
+            listed[count] = (short) place;
+            values[count] = elements[place];
+            count += elements[place] != 0 ? 1 : 0;
+        }
+    }
+}
