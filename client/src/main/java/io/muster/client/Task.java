@@ -7,7 +7,6 @@ import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -133,14 +132,9 @@ public final class Task {
         return last;
     }
 
-    /**
-     * Numbers the writes by what they touch, so that attempts match whatever their order. An object's only write
-     * matches whatever its key.
-     */
+    /** The plan holds each write's place and digest, so only an equal attempt can finish one that was cut off. */
     synchronized Writes end() {
         ended = true;
-        Map<String, Integer> writesTo = new HashMap<>();
-        writes.forEach(write -> writesTo.merge(write.name, 1, Integer::sum));
         Comparator<Write> order =
                 Comparator.comparing(Write::name).thenComparing(Write::method).thenComparing(Write::key);
         List<Integer> ranked = IntStream.range(0, writes.size())
@@ -151,7 +145,7 @@ public final class Task {
         NumberedCall[] calls = new NumberedCall[writes.size()];
         for (int rank = 0; rank < calls.length; rank++) {
             Write write = writes.get(ranked.get(rank));
-            plan.addAll(List.of(write.name, write.method, writesTo.getOrDefault(write.name, 0) > 1 ? write.key : ""));
+            plan.addAll(List.of(write.name, write.method, ranked.get(rank) + ":" + write.call.digest()));
             calls[ranked.get(rank)] = write.call.numbered(TaskCalls.numberOfWrite(index, rank), 0);
         }
         for (int i = 0; i + 1 < calls.length; i++) {

@@ -48,7 +48,7 @@ class TasksTest {
         List<Received> chain = sent(5);
 
         assertThat(chain.get(0).call().operation())
-                .isEqualTo("tasks t commit [171, 2, 5, [m, merge, a, m, merge, b, z, merge, ]]");
+                .matches("tasks t commit ..*m, merge, 2:\\w{32}, m, merge, 1:\\w{32}, z, merge, 0:\\w{32}]]");
         assertThat(chain.subList(1, 4))
                 .map(each -> each.call().identity() + (each.call().besideNext() ? "+" : ""))
                 .containsExactly("$tasks/ab/t#131075+", "$tasks/ab/t#131074", "$tasks/ab/t#131073");

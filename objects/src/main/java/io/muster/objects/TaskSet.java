@@ -301,7 +301,7 @@ final class TaskSet implements LiveObject {
         }
         if (open.planOf(task) != NO_PLAN && open.planOf(task) != plan) {
             String message = "task " + task + " cannot count once: an attempt was cut off while its writes were being "
-                    + "made, and the next one writes to other objects or keys";
+                    + "made, and the next one differs from it";
             abort(message, call);
             call.complete(Status.ABORTED.result(message));
             return;

@@ -1,7 +1,10 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Limits;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,14 @@ public final class NumberedCall {
     /** Encodes the arguments now, or throws {@link io.muster.client.DidNotHappenException}. */
     public static NumberedCall of(String type, String name, String method, @Nullable Object... arguments) {
         return new NumberedCall(Operations.encode(type, name, method, arguments), 0, 0, false);
+    }
+
+    public String digest() {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(operation), 0, 16);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     public NumberedCall numbered(long newNumber, long newFloor) {

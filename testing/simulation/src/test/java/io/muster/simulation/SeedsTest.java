@@ -56,7 +56,7 @@ class SeedsTest {
                         "round made by allreduce",
                         "task's worker died for good",
                         "task's worker thawed",
-                        "task's writes finished by another attempt",
+                        "tasks aborted, as a cut-off attempt differed",
                         "task run completed",
                         "call failed beside one that succeeded",
                         "chain broken",

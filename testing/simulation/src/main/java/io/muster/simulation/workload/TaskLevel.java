@@ -71,8 +71,8 @@ final class TaskLevel {
 
     /** Checks how the level ended for this client, and then goes on. */
     void check(Result ending, SimulatedClient client, Runnable next) {
-        if (ending.status() == Status.ABORTED && objectsDiffer) {
-            world.count(client, "tasks aborted, as a cut-off attempt wrote to other objects");
+        if (ending.status() == Status.ABORTED) {
+            world.count(client, "tasks aborted, as a cut-off attempt differed");
             next.run();
             return;
         }
@@ -122,7 +122,7 @@ final class TaskLevel {
         }
         if (Stream.of("left", "right").map(stats::get).distinct().count() > 1
                 || !mergesByWorker((Vector) requireNonNull(stats.get("left"))).equals(values.get(1))) {
-            world.count(name, "task's writes finished by another attempt");
+            require(false, "mixed the writes of two attempts");
         }
         if (taskOfAttempt.size() > count) {
             world.count(name, "task attempted again");
