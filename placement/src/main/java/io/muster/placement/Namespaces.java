@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -79,6 +80,11 @@ final class Namespaces implements LiveObject {
     private record Namespace(String name, long generation, long expiresAt) {}
 
     private final Map<String, Namespace> byName = new TreeMap<>();
+
+    /** Those that expire, soonest first. One that is being dropped may linger until it comes first. */
+    private final NavigableSet<Namespace> byExpiry =
+            new TreeSet<>(Comparator.comparingLong(Namespace::expiresAt).thenComparingLong(Namespace::generation));
+
     private final Map<Long, Drop> drops = new TreeMap<>();
     private final Map<Long, Long> quotas = new TreeMap<>();
     private final DroppedNames droppedNames = new DroppedNames();
@@ -124,20 +130,18 @@ final class Namespaces implements LiveObject {
 
     @Override
     public void onTime(Context context) {
-        for (Namespace namespace : byName.values()) {
-            if (namespace.expiresAt() <= context.now()) {
-                drops.putIfAbsent(namespace.generation(), new Drop());
-            }
+        while (!byExpiry.isEmpty() && byExpiry.first().expiresAt() <= context.now()) {
+            drops.putIfAbsent(byExpiry.removeFirst().generation(), new Drop());
         }
         wakeForNextExpiry(context);
     }
 
     @Override
     public void shiftTimes(long millis) {
-        byName.replaceAll((name, old) -> {
+        for (Namespace old : List.copyOf(byName.values())) {
             boolean endless = old.expiresAt() == NEVER || old.expiresAt() >= NEVER - Math.max(0, millis);
-            return new Namespace(name, old.generation(), endless ? NEVER : Math.max(0, old.expiresAt() + millis));
-        });
+            put(new Namespace(old.name(), old.generation(), endless ? NEVER : Math.max(0, old.expiresAt() + millis)));
+        }
     }
 
     @Override
@@ -165,8 +169,7 @@ final class Namespaces implements LiveObject {
     public void restore(ByteReader part) {
         lastGeneration = part.varint();
         for (int left = part.count(); left > 0; left--) {
-            Namespace namespace = new Namespace(part.text(), part.varint(), part.varint());
-            byName.put(namespace.name(), namespace);
+            put(new Namespace(part.text(), part.varint(), part.varint()));
         }
         for (int left = part.count(); left > 0; left--) {
             Drop drop = new Drop();
@@ -224,7 +227,7 @@ final class Namespaces implements LiveObject {
         if (byName.size() >= MAX_NAMESPACES) {
             throw new Refusal(Status.TOO_LARGE, "a cluster may have " + MAX_NAMESPACES + " namespaces; drop one first");
         }
-        byName.put(name, new Namespace(name, ++lastGeneration, after(ttlMillis, call)));
+        put(new Namespace(name, ++lastGeneration, after(ttlMillis, call)));
         if (quota != LIFTED) {
             quotas.put(lastGeneration, quota);
         }
@@ -245,7 +248,7 @@ final class Namespaces implements LiveObject {
         long expiresAt = Math.max(old.expiresAt(), after(ttl(in), call));
         in.end();
         Namespace extended = new Namespace(old.name(), old.generation(), expiresAt);
-        byName.put(old.name(), extended);
+        put(extended);
         wakeForNextExpiry(call);
         call.complete(Values.result(List.of(describe(extended, call))));
     }
@@ -323,6 +326,7 @@ final class Namespaces implements LiveObject {
         for (Namespace namespace : List.copyOf(byName.values())) {
             if (generations.contains(namespace.generation())) {
                 byName.remove(namespace.name());
+                byExpiry.remove(namespace);
                 if (!call.isVersion1()) {
                     droppedNames.add(namespace.name());
                 }
@@ -392,11 +396,20 @@ final class Namespaces implements LiveObject {
         return numbers.stream().mapToLong(Long::longValue).toArray();
     }
 
+    private void put(Namespace namespace) {
+        Namespace old = byName.put(namespace.name(), namespace);
+        if (old != null) {
+            byExpiry.remove(old);
+        }
+        if (namespace.expiresAt() != NEVER) {
+            byExpiry.add(namespace);
+        }
+    }
+
     private void wakeForNextExpiry(Context context) {
-        context.wakeAt(byName.values().stream()
-                .filter(namespace -> namespace.expiresAt() != NEVER && !drops.containsKey(namespace.generation()))
-                .mapToLong(Namespace::expiresAt)
-                .min()
-                .orElse(-1));
+        while (!byExpiry.isEmpty() && drops.containsKey(byExpiry.first().generation())) {
+            byExpiry.removeFirst();
+        }
+        context.wakeAt(byExpiry.isEmpty() ? -1 : byExpiry.first().expiresAt());
     }
 }
