@@ -18,8 +18,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * The calls in the data of version 0.1.0, and the questions that are asked of it afterwards. {@code
- * scripts/record-0.1.0-data} runs this file with that version's client, so any change needs a new recording.
+ * The calls in the data of every release, and the questions that are asked of it afterwards. The scripts that record the data run this file with the release's client, so a change to its calls needs a new recording.
  */
 final class RecordedCalls {
     /** The calls were made once in a namespace of each name, before and after the cluster's mishap. */
@@ -79,10 +78,10 @@ final class RecordedCalls {
 
     private void write() throws InterruptedException {
         try (Muster muster = Muster.connect(addresses)) {
-            muster.namespaces().create("dropped");
+            String dropped = muster.namespaces().create("dropped").token();
             muster.namespaces().create(namespace, Duration.ofMillis(WEEK_MILLIS));
             try (Muster doomed =
-                    Muster.builder().addresses(addresses).namespace("dropped").connect()) {
+                    Muster.builder().addresses(addresses).namespace(dropped).connect()) {
                 doomed.counter("trees").incrementAndGet();
             }
             muster.namespaces().drop("dropped");
@@ -180,7 +179,10 @@ final class RecordedCalls {
         call("latch", "closed", "count");
         call("barrier", "lone", "await", 1);
         call("barrier", "lone", "await", 1);
-        call("barrier", "lone", "await", 2);
+        // Version 0.1.0 refuses another count of parties, and later ones wait.
+        note(
+                "barrier lone await",
+                () -> caller.withWaitLimit(Duration.ofMillis(20)).call("barrier", "lone", "await", 2));
         call("barrier", "numbered", "await", 1, 0, 0);
         call("barrier", "numbered", "abort", "enough");
         call("barrier", "numbered", "await", 1, 0, 1);

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -29,12 +30,40 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Data folders that released versions wrote must open whole. Add one for each new format, and never rewrite one. */
 @Timeout(300)
 class ReleasedDataIT {
-    /** Made by {@code scripts/record-0.1.0-data}. */
-    private static final Path CLUSTERS = Path.of("src/test/resources/data-0.1.0-clusters");
+    /** Made by {@code scripts/record-0.1.0-data} and {@code scripts/record-released-data}. */
+    enum Release {
+        V0_1_0("0.1.0", "127.12.0.%d:10500"),
+        V0_2_0("0.2.0", "127.12.1.%d:15000");
+
+        private final String version;
+        private final String addresses;
+
+        Release(String version, String addresses) {
+            this.version = version;
+            this.addresses = addresses;
+        }
+
+        Path file(String name) {
+            return Path.of("src/test/resources/data-" + version + "-clusters", name);
+        }
+
+        Address address(int node) {
+            return Address.parse(addresses.formatted(node + 1));
+        }
+
+        void assertAnswers(String cluster, String name) {
+            List<String> answers = new ArrayList<>(RecordedCalls.question(cluster));
+            if (this != V0_1_0) {
+                answers.addAll(RecordedRounds.question(cluster));
+            }
+            assertThat(file(name + ".txt")).hasContent(String.join("\n", answers));
+        }
+    }
 
     @TempDir
     Path folder;
@@ -72,17 +101,17 @@ class ReleasedDataIT {
         }
     }
 
-    /** The first has every kind of call in logs and in snapshots. The others were forced back past splits, which node 0 missed. */
+    /** An ordinary one has every kind of call in logs and in snapshots. The others were forced back past splits, which node 0 missed. */
     @ParameterizedTest
-    @CsvSource({"ordinary, 3", "forced, 3", "ceded, 6"})
-    void aClusterOfVersion010AnswersAsThatVersionDid(String name, int size) throws Exception {
-        unpack(name);
+    @CsvSource({"V0_1_0, ordinary, 3", "V0_1_0, forced, 3", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
+        unpack(release.file(name + ".zip"));
         List<NodeProcess> nodes = IntStream.range(0, size)
-                .mapToObj(i -> new NodeProcess(i, folder, new Address("127.12.0." + (i + 1), 10500)))
+                .mapToObj(i -> new NodeProcess(i, folder, release.address(i)))
                 .toList();
         String addresses = nodes.stream().map(NodeProcess::address).collect(Collectors.joining(","));
         // The addresses are part of the data, so builds that share a machine take turns.
-        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "muster-released-data.lock");
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "muster-data-" + release.version + ".lock");
         try (FileChannel channel = FileChannel.open(turn, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
             try {
@@ -96,11 +125,12 @@ class ReleasedDataIT {
                 IOStream.adapt(nodes.parallelStream())
                         .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
                 new Shell(folder).run("status --wait 60s --cluster", addresses).succeeds();
-                assertAnswers(addresses, "answers");
-                try (Muster muster = Muster.builder()
-                        .addresses(addresses)
-                        .namespace(name + "/early/2")
-                        .connect()) {
+                release.assertAnswers(addresses, "answers");
+                String token = release == Release.V0_1_0
+                        ? name + "/early/2"
+                        : Files.readString(release.file("token.txt")).strip();
+                try (Muster muster =
+                        Muster.builder().addresses(addresses).namespace(token).connect()) {
                     assertThat(muster.counter("chained").get())
                             .as("through a token of that version")
                             .isEqualTo(2);
@@ -114,25 +144,26 @@ class ReleasedDataIT {
         }
     }
 
-    @Test
-    void aBackupOfVersion010IsRestoredAsThatVersionDid() throws Exception {
-        assertRestores(CLUSTERS.resolve("ordinary.backup"));
+    @ParameterizedTest
+    @EnumSource
+    void aBackupIsRestoredAsItsReleaseDid(Release release) throws Exception {
+        assertRestores(release, release.file("ordinary.backup"));
     }
 
-    /** The first has all its calls in its log. The others disagree, since one of them missed a force. */
+    /** The lone folder has all its calls in its log. The ceded ones disagree, since one of them missed a force. */
     @ParameterizedTest
-    @CsvSource({"ordinary, 1", "ceded, 6"})
-    void salvagedFoldersOfVersion010GiveWhatItsBackupGave(String name, int count) throws Exception {
-        unpack(name);
+    @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
+        unpack(release.file(name + ".zip"));
         Path file = folder.resolve("salvaged");
         Stream<Path> folders = IntStream.range(0, count).mapToObj(i -> folder.resolve("unpacked/node-" + i));
         new Shell(folder)
                 .run("salvage", Stream.concat(Stream.of(file), folders).toArray())
                 .succeeds();
-        assertRestores(file);
+        assertRestores(release, file);
     }
 
-    private void assertRestores(Path backup) throws Exception {
+    private void assertRestores(Release release, Path backup) throws Exception {
         Shell shell = new Shell(folder);
         Path home = folder.resolve("new");
         shell.run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", home)
@@ -141,7 +172,7 @@ class ReleasedDataIT {
         try {
             String address = cluster.addresses().getFirst();
             shell.run("restore", backup, "--cluster", address).succeeds();
-            assertAnswers(address, "restored");
+            release.assertAnswers(address, "restored");
         } finally {
             cluster.delete();
         }
@@ -152,17 +183,13 @@ class ReleasedDataIT {
         Files.writeString(node.data().resolve("mark"), UUID.randomUUID().toString());
     }
 
-    private void unpack(String name) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(CLUSTERS.resolve(name + ".zip"));
+    private void unpack(Path archive) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
                 Stream<Path> files = Files.walk(zip.getPath("/"))) {
             for (Path file : files.toList()) {
                 Files.copy(file, Path.of(folder + "/unpacked" + file));
             }
         }
-    }
-
-    private static void assertAnswers(String addresses, String name) {
-        assertThat(CLUSTERS.resolve(name + ".txt")).hasContent(String.join("\n", RecordedCalls.question(addresses)));
     }
 
     private static Muster.Builder clientOf(NodeProcess node) {
