@@ -223,4 +223,4 @@ were recorded, with no wrong answer.** It took six minutes on 30 cores beside ot
 | Compiler flags, class archives, two classes at once | No check changed. Races between threads are left to the full suite, whose nodes use the optimizing compiler. |
 
 Nobody but their author has read the three new scenarios. What the suite still leaves to other tests is listed in
-[the promises](../docs/promises.md#the-checks).
+[the promises](../testing/README.md#the-checks).

@@ -23,6 +23,8 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>testing/**/README.md</include>
+        <include>examples/*/README.md</include>
         <include>journal/**</include>
         <include>python/examples/*.py</include>
       </includes>

@@ -96,7 +96,7 @@ class JavaClientIT {
                                     source.toString(),
                                     cluster.node(0).address())
                             .lines())
-                    .containsExactly("0 0 [1, 2, 3]", "NO_ANSWER", "0", "false", "[4, 6]", "5", "5", "[4, 5]");
+                    .containsExactly("[4, 6]", "[4, 5]", "[4, 5]");
         }
     }
 

@@ -1,0 +1,314 @@
+# Earlier measurements
+
+These are the pages on speed as they stood at version 0.2.0, with every sitting and footnote. [Performance](../docs/performance.md) has
+the current figures.
+
+## Performance
+
+What three nodes reach on one machine, against the project's targets and other systems. [Many machines](../docs/scale.md) covers
+larger clusters. Muster **misses most of its targets** for the round and several for small calls. No run had a wrong
+answer or a failed call.
+
+### Hardware and method
+
+A virtual machine with 32 AMD EPYC cores, 125 GiB and ext4 on one virtual disk, under JDK 25. Nodes run on cores 0-3, 4-7
+and 8-11, and the load on 12-27, over loopback. Whether the host honours flushes is unknown. Muster has its default
+settings: three replicas, an fsync before each reply, and exactly-once calls. [Benchmarks](../testing/bench/README.md) defines the workloads.
+
+Comparisons use the yardstick, a separate load generator, for both sides. The sides took turns, three runs each, on a fresh
+cluster every time. A figure is the median, with the range in brackets; a ratio is that of the medians.
+
+### The round
+
+Median round in ms, with 6,000 workers, after 8 s of warm-up. JRaft is the same job written on SOFAJRaft, and the floor is an
+unreplicated server with no disk. Their workers claim an index in a trip of its own, so Muster is given both that way and with the next
+claim in its chain, as `bench/yardstick/MusterRound.java` does by default. The yardstick's `rounds` script makes the runs.
+
+| Histogram | Claim in the chain | Claim apart | JRaft | Floor | Target |
+|---|---|---|---|---|---|
+| 32 KiB of doubles | 157 (153-176) | 159 (157-163) | 395 (381-419) | 49 (46-51) | Three times as fast as JRaft: **missed**, at 2.5 |
+| 4 KiB of doubles | 65 (62-76) | 72 (67-73) | 70 (60-82) | | Twice as fast as JRaft: **missed**, at 1.1 |
+| 4 KiB of longs | 51 (51-62) | 58 (56-61) | 38 (37-46) | 19 (19-22) | Within 1.5 times the floor: **missed**, at 2.7 |
+
+The p99 is 1.2 to 1.6 times the median. Unnamed workers that make their calls one by one take 196 ms (186-209) at 32 KiB. A round of
+[tasks](../docs/tasks.md) takes 109 to 119 ms, beside 59 to 66 for one with a barrier (`bench/TaskRound.java`).
+
+These are single runs, from `muster bench` unless the yardstick is named:
+
+| Workload | Result | Target |
+|---|---|---|
+| The yardstick's round, 256 KiB of doubles | 1,623 ms | Three times the floor's 329: **missed** |
+| `allreduce`, 4 KiB and 32 KiB of doubles | 32 and 92 ms | The floor's round: **missed** |
+| `round --bytes 262144 --values double --beside 20000` | Small calls' p99 330 ms, with no election and no failure | 25 ms: **missed** |
+
+### Throughput and latency
+
+The rest of this page was measured on version 0.1.0, and small calls have become slower since. In three runs each of `muster bench`,
+version 0.2.0 made 543,000 `hot` calls a second against 639,000, one caller's p50 was 0.60 ms against 0.46, and the p99 of `mix`
+on 600,000 objects was 11.9 ms against 8.8.
+
+6,000 callers, each with its own connection and one call or chain out, unless the row says otherwise. After 4 to 8 s of warm-up,
+each is measured for 3 to 10 s.
+
+**The machine's host is shared, and when it is calm every system runs up to twice as fast.** So there are two sittings, on two such
+machines, and a target counts as met only if it held in both. The busy one is of commit e811d30; its host withheld
+0.2 to 0.8 cores on average. The calm one is of 100d914. Rows marked § are of 03b5135, from an earlier busy sitting.
+
+| Measure | Target | Busy host | Calm host | Outcome |
+|---|---|---|---|---|
+| `hot`, thousand calls/s | | 459 (439-591) | 1,185 (1,139-1,205) | |
+| Against JRaft | 4x | 3.9x its 118 (93-122) | 7.0x its 170 (164-193) | **Just missed when busy** |
+| Against echo | 0.7x | 0.52x its 879 (795-958) | 0.77x its 1,535 (1,517-1,712) | **Missed when busy** |
+| `spread`, thousand calls/s | | 429 (350-527) | 1,028 (907-1,031) | |
+| Against JRaft | 2.5x | 2.4x its 181 (174-198) | 2.4x its 422 (394-425) | **Missed** |
+| `hot` on 16 connections, million calls/s | | 1.93 (1.93-2.02) | 4.37 (3.98-4.57) | |
+| Against Aeron on 4, its best | 2x | 1.5x its 1.25 (1.00-1.59) | 1.5x its 2.97 (2.84-3.10) | **Missed** |
+| One caller at the primary: p50, ms | | 0.59 (0.50-0.60) | 0.26 (0.25-0.27) | |
+| Against etcd | 0.5x | 0.57x its 1.03 (1.02-1.06) | 0.505x its 0.51 (0.47-0.52) | **Missed** |
+| Barrier: last arrival to last release, ms | 12 | 14.4 (13.4-15.2); JRaft 40 (39-43) | 9.5 (7.7-14.7); JRaft 34 (32-47) | **Missed when busy** |
+| Barrier: rounds a second | 80 | 52 (41-55); JRaft 17 (15-20) | 82 (52-113); JRaft 23 (16-28) | **Missed when busy** |
+
+Sittings differ more than these commits do. In four further runs each, in turn, e811d30 and 03b5135 did 558 (497-599) and 557 (496-571)
+thousand `hot` calls a second, and one caller's p50 was 0.50 (0.47-0.53) and 0.48 (0.45-0.53) ms.
+
+A lone caller keeps threads polling, and so costs the nodes 1.2 ms of
+processor time a call on the calm host, against etcd's 1.3, and 2.8 ms on the busy one, against 2.3.
+
+    bench/yardstick/compare YARDSTICK jraft hot 3 --seconds 4
+    bench/yardstick/compare YARDSTICK 'echo --server-cores 0-11' hot 3 --seconds 4
+    bench/yardstick/compare YARDSTICK 'jraft --set groups=3' spread 3 --seconds 4
+    bench/yardstick/compare YARDSTICK 'aeron --connections 4' hot 3 --connections 16 --seconds 3
+    bench/yardstick/compare YARDSTICK etcd solo 3 --seconds 3
+    bench/yardstick/compare YARDSTICK jraft barrier 3 --warmup 6 --seconds 3
+
+#### The peers
+
+The guarantees are those that each project documents. None of these makes a retried call run exactly once, as Muster does.
+The Java peers have a 6 GiB heap, touched in advance, and the parallel collector, and take few snapshots or none.
+
+| Peer | Settings | Guarantees |
+|---|---|---|
+| SOFAJRaft 1.4.1 | A synced RocksDB log, with pipelining and up to 1,024 calls in an entry. Three groups for `spread`, with a connection to each from every caller. | Durable and linearizable. Its barrier would not survive a failover. |
+| Aeron Cluster 1.49.3 | UDP, file sync level 1, a message for each call, threads that back off when idle | Durable and linearizable |
+| etcd 3.4.16, an old release | A put for an increment, a put and a watch for the barrier; `GOGC=400` | Durable and linearizable |
+| Echo server | Netty on all 12 server cores, 32 bytes each way | None: it shows what the sockets allow |
+
+### Under a steady load
+
+From here on, rows that name e811d30 are from the busy sitting above. The others are of commit 476e674, on an earlier busy host.
+Every run has a fresh cluster and 8 s of warm-up, and each run is listed.
+**A run marked † fell in a quarter of an hour when that host withheld four or five cores on average**, against
+at most 0.2 otherwise. Runs marked ‡ are of 476e674's code on another machine, whose host was not watched.
+`mix` is open loop over 3 million objects, timed from each call's intended send time.
+
+| Measure, ms | Target | Reached | Outcome |
+|---|---|---|---|
+| `mix` at 300,000/s for 5 minutes: p99; p99.9 | 10; 25; no election | 27‡ and 75†; 51‡ and 132†; no election | **Missed** |
+| The same for 10 s, e811d30: p99 | | 15, 27, 37 | |
+| Its p99.9, e811d30 | | 26, 45, 61 | |
+| Highest rate with a p99 of 10, for 10 s | 500,000/s | 225,000/s, at 8.7. The p99 is 34 at 400,000, and 71 and 50‡ at 500,000. | **Missed** |
+| p99 at 150,000/s, alone | | 4.9, 18† | |
+| Beside a stream of 1 MiB merges | 2x that | 12 (2.4x, beside 98 MB/s), 32† (1.8x) | **Missed** in one run |
+| With one backup's syncs 50 ms late | 2x that | 6.3 (1.3x), 202† (11x) | **Missed** in the † run |
+
+[Three earlier runs of five minutes](slow-calls.md), on a calmer host, had a p99 of 8.8 to 12.5 ms and a p99.9 of 19 to 27.
+In turn with 476e674, [the first version](first-version.md) had a p99 of 130, 207 and 295† over 10 s, against 15, 15 and 305†.
+
+    bench/disrupt none mix --rate 300000 --seconds 300
+    bench/disrupt none mix --rate 150000 --seconds 5       # and with --bulk 1, or slow-disk for none
+
+![Latency against load for Muster, JRaft and an echo server](latency.svg)
+
+Each point is one run of the yardstick's `hot --rate R --seconds 3` on 6,000 connections, with fresh servers and the same warm-up.
+JRaft was still catching up at 80,000 calls a second, and was not tried higher.
+
+### Failures, memory and start-up
+
+The worst wait is that of any caller under `mix` at 150,000/s, in ms. No call was doubled.
+
+| Measure | Target | Reached | Outcome |
+|---|---|---|---|
+| Worst wait when the hot primary is killed, e811d30 | 250 | 208, 256, 276; first version, in another sitting, [about 1,300](first-version.md) | Met in one run, **missed in two** |
+| The same with 6,000 parties waiting, 476e674 | 250 | 232, 238, 291‡, 703† | Met in two runs, **missed in two** |
+| When it goes silent, e811d30 | 1,000 | 594, 623, 738 | Met; 476e674 **missed once**, with 1,435† |
+| The same with 6,000 parties waiting, 476e674 | 1,000 | 583, 594, 993† | Met |
+| In a rolling restart | 100 | 188‡, 251† | **Missed** |
+| While a node joins and another leaves | 100 | 220‡, 519† | **Missed** |
+| A node's live heap with 3 million objects, MB | 1,000 | 744, 745, 756; first version 754-756 | Met |
+| Restart with them, until serving, s | 10 | 4.3, 4.8, 5.3†; first version 4.4, 5.0, 5.9† | Met |
+| A new Java process's first result, ms, nine runs | 300 | 190† (160-203) | Met |
+| The same in Python 3.11, above an empty program; a later commit, on two cores of another machine | 50 | 31 (24-44), over eight sets of nine. Without the bytecode that pip writes, 47-69 | Met |
+| 1,000 new clients a second for 30 minutes | Levels off | Heap 250-260 MB from the second minute; disk 387-391 MB for the last ten | Met |
+| Ten runs in a row, each dropped | Levels off | Disk 100-101 MB from the second run; heap 16 MB from the sixth | Met |
+
+The last two rows are single runs of commit 100d914, beside other work. [The journal](failover.md#rolling-restarts) has
+more rolling restarts.
+
+    bench/disrupt kill mix --rate 150000 --seconds 4       # and with --parked 6000
+    bench/disrupt silence mix --rate 150000 --seconds 7    # likewise
+    bench/disrupt roll mix --rate 150000 --seconds 62
+    bench/disrupt resize mix --rate 150000 --seconds 50
+    bench/disrupt restart mix --rate 300000 --seconds 10 --keep
+    bench/first-result                                     # against a running cluster
+    bench/soak 1 churn --seconds 1800
+    bench/soak 10 mix --objects 300000 --rate 50000 --workers 600 --seconds 10 --warmup 1
+
+## Many machines
+
+What Muster reached on separate machines, with default settings and every answer checked. No run had a wrong answer or a lost
+write, and calls failed only in [one overloaded run](#a-thousand-small-machines). The latency targets were missed.
+
+**Hardware.** Virtual machines on shared AMD EPYC hosts, with 4 GiB a core. Their speed can differ by a factor of two. Their
+network is a tunnel that runs on their own cores, and under load it used about twice the CPU that Muster did. A bare TCP round trip
+takes about 3 ms when idle. Beside `mix` at 300,000/s it takes 2 to 28 ms, depending on the pair, and typically 7. An fsync takes 0.3 to 1.8 ms.
+A machine with 4 cores echoes about 140,000 small packets a second, and one with a single core about 16,000.
+
+Unless stated, the load is 6,000 workers with a connection each, and `mix` has 3 million objects. A range covers all runs.
+
+    muster bench WORKLOAD [--rate R] --cluster ADDRESSES --run NAME --part I/N --warmup 8 --seconds 10 --json
+
+### Rounds on 48 nodes
+
+Nodes of 4 cores, and 24 such machines for the load. The figures are medians of three runs of 2 to 5 s. Measured straight afterwards, a bare
+echo of 125 connections took 2.7 to 11.6 ms, depending on the node, and moved 30 to 293 MB/s each way. A round waits for the slowest.
+
+| Workload | Target | Reached, in ms |
+|---|---|---|
+| `round`, 4 KiB of longs; of doubles | 65 | **Missed:** 250-295; 297-315 |
+| `round`, 64 KiB of doubles | 400 | **Missed:** 613-781 |
+| `round`, 256 KiB of doubles, one run | 1,500 | **Missed:** 2,243 |
+| `allreduce`, 4 KiB; 64 KiB of doubles | 35; 200 | **Missed:** 69-98; 240-287 |
+
+The rest of this page was measured on version 0.1.0.
+
+### Speed on 48 nodes
+
+Nodes of 4 cores in three zones, and 32 such machines for the load, at commit 427e991. Runs measure 6 to 10 s on warm nodes, so
+they do not show drift.
+
+| | Target | Reached, three runs | With TLS, one run |
+|---|---|---|---|
+| `mix` at 300,000/s | p99 15 ms | **Missed:** p50 27-30 ms, p99 59-71 ms | p50 34 ms, p99 81 ms |
+| `mix` at 1,000,000/s | p99 25 ms | Sustained, but **missed:** p50 80-85 ms, p99 177-202 ms | p50 92 ms, p99 203 ms |
+| `hot` | 400,000/s | **Missed:** 207,000-224,000/s | 234,000/s |
+
+The network sets these figures. A call makes three round trips, or four through a [junction](../docs/architecture.md#large-clusters), and at
+only 20,000 calls a second `mix` already has a p50 of 7 ms and a p99 of 16.
+
+| Nodes | `mix --rate 0`, calls a second, two runs | With 2,000 workers on 20 connections for each node, one run |
+|---|---|---|
+| 3 | 96,000-97,000 | 302,000 |
+| 12 | 168,000-169,000 | 677,000 |
+| 48 | 266,000; 241,000 with TLS | 2,050,000 |
+
+With `--rate 0` each worker waits for its answer, so the first column is 6,000 divided by the latency, not a cluster's capacity.
+
+### Faults on 48 nodes
+
+Each fault was made once, under `mix --parked 6000 --record` at 300,000/s from 30 machines. So 40,000 calls a second went to
+one counter while 6,000 parties waited at a barrier. **131 million calls were [recorded and checked](../testing/bench/README.md#recording-every-call),
+and none was wrong or failed.** The clocks' doubt was at most 17 ms. The commit is 427e991, and 36abfa8 for the last two rows.
+
+"The primary" is the hot counter's. A partition or pause lasted 4 s. A power loss drops unsynced writes, and the node came back as
+after a reboot. Between faults, each second's worst wait was mostly 100 to 300 ms. The target is 1 s.
+
+| Fault | Worst wait |
+|---|---|
+| Power loss at the primary | 0.70 s |
+| Power loss at the barrier's primary | 0.73 s |
+| Power loss in a whole zone of 16 nodes | 0.79 s |
+| Power loss on all 48, restarted after 2 s | 12.8 s: answering about 5 s after the restart, and caught up after 13 s |
+| The primary is paused | 0.66 s |
+| The primary is partitioned from everything; six nodes are | 0.73 s; 0.73 s |
+| Nothing that the primary sends arrives; nothing reaches it | 0.70 s; 0.87 s |
+| The primary's disk does 20 operations a second; its clock is an hour ahead | No change |
+| 3% of the primary's packets are lost | 0.51 s |
+| Growing from 36 to 48 nodes | 0.36 s. Healthy after 14 s. |
+| A machine is destroyed | 0.58 s. Healthy within 7 s of its being given up (target 60 s). |
+
+Once, with no fault made on either, a connection between two nodes stalled, and their clients waited **2.0 s**. A stall of one
+connection alone is noticed only by TCP's limit of 1.5 s.
+
+Through all of this, 6,000 more workers on two machines trained the forest on the Letter Recognition data 15 times in a row. Each model
+was identical to one process's.
+
+### A thousand small machines
+
+850 nodes and 150 load machines, all of one core, at commit 177f4c8. One run each.
+
+| | Target | Reached |
+|---|---|---|
+| Forming | 2 minutes | Healthy 19 s after the first node was started |
+| An idle node, 25 to 35 s after its start | 3% of its core | 2.0% at the median, 2.5% at the 90th percentile, and 4.8% at most |
+| `mix --record` at 300,000/s, while five nodes die, the hot primary among them | Right | 26 million calls, none wrong or failed. p50 42 ms, p99 588 ms, worst 1.6 s |
+| `spread --even`: calls a second for each node, against 48 such nodes | 0.7x | **Missed:** 1,020 against 1,920 (0.53x) with 125 workers a node; 2,500 against 6,250 (0.40x) with 500 |
+| `round` | | 309 ms |
+
+`spread` had four connections for each node, and reached 2.1 million calls a second in all. Its 48 nodes were other machines, at commit 427e991.
+
+With 150 nodes and 50 load machines, `mix` at 100,000/s was right while three nodes died: 15.6 million calls, and a worst wait of 1.5 s.
+**At 300,000/s they were overloaded:** 1.8 million of 27.7 million calls passed their deadline of 60 s, though none was wrong. That run was before
+links were paced by the number of cores. An idle node there used about 8% of its core late in its first minute, while the JVM
+compiled and replicas first compared digests, and 1.0% once warm.
+
+[The simulator](../testing/simulation/README.md) runs 1,000 real nodes on a made-up network, where an idle one sends 33 packets and 1.6 KB a second:
+
+    mvn -pl testing/simulation -am test -Dtest=ScaleTest -Dnodes=1000 -Dsurefire.failIfNoSpecifiedTests=false -DargLine=-Xmx12g
+
+## Single calls
+
+These figures are of version 0.1.0. Calls of deployed types now cross to a second process, and are slower.
+
+What one caller sees, on the machine and cluster of [Performance](../docs/performance.md). Figures are medians in milliseconds, from
+one short run, and every answer in Java and Python was checked. A second run, on a busier host, took up to twice as long for
+small calls and six times as long for the largest writes.
+
+    bench/wide java python redis own-type      # add --secure in front for TLS
+
+### By size
+
+Java's ranges are over all methods that store or read such a value. Python and Redis set and get a `value`.
+
+| Value | Java: write | Java: read | Python: write, read | Redis port: `SET`, `GET` |
+|---|---|---|---|---|
+| 8 bytes | 0.8-1.4 | 0.4-0.7 | 0.7, 0.3 | 1.0, 0.5 |
+| 64 KiB | 1.2-1.8 | 0.7-1.1 | 1.3, 0.3 | 1.9, 0.5 |
+| 1 MiB | 6-57 | 1.5-23 | 5.7, 1.0 | 9.1, 2.7 |
+| 16 MiB (Redis: 16 MB) | 108-466 | 30-80 | 133, 20 | 232-907 over three runs, 42 |
+
+Every method of a counter, latch, barrier or semaphore costs what a value of 8 bytes does. Python's `AsyncClient` takes about
+as long as its `Client`. Until a node has used its heap once, a 16 MiB write can take over a second, and on crowded cores cause an
+election. `MUSTER_JAVA_OPTS='-Xms1g -XX:+AlwaysPreTouch'` [pays that at the start](large-calls.md#a-cold-node) instead.
+Single calls over TLS have not been timed on a quiet machine.
+
+### By the size of a map
+
+In Java. The last two rows are from the slower run.
+
+| Keys | Change one key | `get` | `page` of 1,000 | `all` |
+|---|---|---|---|---|
+| 100 | 1.0-1.6 | 0.4 | 0.4 | 0.6 |
+| 10,000 | 0.8-1.1 | 0.6 | 0.6 | 2.3 |
+| 1 million | 1.5-1.8 | 0.9 | 0.7 | 394, most of it the client building the map |
+| 10 million | 1.2-2.2 | 1.3 | 0.9 | Over the limit of a result |
+
+### Many at once, on one connection
+
+| Calls | Under way | Thousand a second |
+|---|---|---|
+| Java: `counter add`; `get` | 1,000 | 360; 674 |
+| Java: a [deployed type](../docs/own-types.md)'s change, which alone takes 1.7 ms; its read | 1,000 | 79; 389 |
+| Python: `counter add` | 64 | 29 |
+| Redis: `INCR`; `GET`, on one key | 100 | 99; 181 |
+| Redis: `INCR` on unrelated keys, [in order](../docs/redis.md#order-and-atomicity) | 100 | 1.4 |
+
+## Backup and restore
+
+For the 3 million objects of `bench mix --keep`, on the cluster of [Performance](../docs/performance.md), with no clients calling.
+The times are for the whole command.
+
+| Step | Time |
+|---|---|
+| `backup`, into 136 MB | 2.5, 2.9 and 3.3 s |
+| Its pause, from the first group's to the last one's end | 32, 31 and 17 ms |
+| `restore` into 3 nodes | 6.6 s |
