@@ -7,7 +7,9 @@ import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
 import io.muster.node.link.NodeClock;
+import io.muster.node.link.Passage;
 import io.muster.node.link.Topic;
+import io.muster.node.link.Way;
 import io.muster.node.relay.CallSection;
 import io.muster.placement.Housekeeper;
 import io.muster.protocol.ByteReader;
@@ -40,13 +42,12 @@ record Inbound(
             if (forgotten && topic != Topic.HOUSEKEEPING && topic != Topic.HANDSHAKE) {
                 return; // All that it needs is the map, which tells it to stop.
             }
-            dispatch(origin, peer, topic, in);
+            dispatch(origin, peer, Way.DIRECT, topic, in);
         }
     }
 
-    /** The peer that brought a message is its sender, or a junction. */
-    private void dispatch(Origin origin, int peer, Topic topic, ByteReader in) {
-        int broughtBy = origin.peer();
+    /** The origin is that of the packet, and so a junction's unless the way is direct. */
+    private void dispatch(Origin origin, int peer, Way way, Topic topic, ByteReader in) {
         if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING) {
             ticker.stir();
         }
@@ -62,29 +63,27 @@ record Inbound(
             }
             case CALLS -> {
                 ticker.noteInput();
-                junctions.noteRequest(peer, broughtBy);
+                junctions.noteRequest(peer, way);
                 combining.accept(peer, CallSection.read(in));
             }
             case REPLIES -> {
                 int relay = in.natural();
                 int length = in.count();
-                junctions.noteAnswer(peer, broughtBy);
+                junctions.noteReplies(peer, way);
                 relays.deliver(relay, in.array(), in.skip(length), length);
             }
             case SHARED_REPLIES -> {
-                int relay = in.natural();
-                int length = in.count();
-                junctions.noteAnswer(peer, broughtBy);
-                results.receive(peer, relay, new ByteReader(in.array(), in.skip(length), length));
+                junctions.noteReplies(peer, way);
+                results.receive(peer, in);
             }
             case WHO_LEADS -> {
-                junctions.noteRequest(peer, broughtBy);
+                junctions.noteRequest(peer, way);
                 groups.onWhoLeads(peer, in.natural());
             }
-            case LEADERSHIP -> {
-                junctions.noteAnswer(peer, broughtBy);
-                router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
-            }
+            case LEADERSHIP -> router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
+            case PROBE -> junctions.onProbe(peer, way, in);
+            case ECHO -> junctions.onEcho(peer, way, in);
+            case LINK_CLOSED -> router.onLinkClosedAt(peer, in.natural());
             case SNAPSHOT_CHUNK -> ifAdmitted(origin, in, () -> groups.onSnapshotChunk(peer, in));
             case SNAPSHOT_ACK -> ifAdmitted(origin, in, () -> groups.onSnapshotAck(peer, in));
             case DIGEST -> ifAdmitted(origin, in, () -> groups.onDigest(peer, in.natural(), in.varint(), in.i64()));
@@ -97,12 +96,13 @@ record Inbound(
             case HANDSHAKE -> epochs.onHandshake(origin, in);
             case WATERMARKS -> epochs.onWatermarks(origin, in);
             case VIA -> {
-                int sender = in.natural();
-                int destination = in.natural();
-                if (destination == id) {
-                    dispatch(origin, sender, Junctions.readCarried(in), in);
+                Passage passage = Passage.read(in);
+                if (passage.destination() == id) {
+                    dispatch(origin, passage.sender(), passage.way(), passage.topic(), in);
+                } else if (passage.topic() == Topic.SHARED_REPLIES) {
+                    results.passOn(passage, in);
                 } else {
-                    junctions.passOn(sender, destination, in, combined -> combining.hold(destination, combined));
+                    junctions.passOn(passage, in, combined -> combining.hold(passage.destination(), combined));
                 }
             }
         }

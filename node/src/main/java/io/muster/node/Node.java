@@ -100,7 +100,7 @@ public final class Node {
         relayBudget = new RelayBudget(settings.queuedBytes());
         sharedResults =
                 new SharedResults(id, clock, junctions, relays, outside.random().nextLong());
-        resultCache = new ResultCache(clock, relays, counters, settings.queuedBytes() / 2);
+        resultCache = new ResultCache(id, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
         postbox = new Postbox(id, peers, junctions, relays, sharedResults, settings.queuedBytes());
         condition = new Condition(outside.store(), settings);
         groups = new Groups(new Services(
@@ -330,6 +330,7 @@ public final class Node {
             ticker.stir();
         }
         groups.tick();
+        router.tick();
         sharedResults.tick();
         resultCache.tick();
         reception.tick(now);

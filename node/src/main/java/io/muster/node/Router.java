@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,6 +27,9 @@ final class Router {
 
     /** How long a question may go unanswered before all the replicas are asked, and how often they are. */
     private static final long SEARCH_EVERY_MILLIS = 100;
+
+    /** A primary may be overloaded for this many election timeouts before its callers look for another way to it. */
+    private static final int PATIENT_TIMEOUTS = 10;
 
     private final int self;
     private final NodeClock clock;
@@ -55,6 +59,8 @@ final class Router {
         long doubtedSince;
         /** When another replica last said that the group has no primary. */
         long leaderlessAt;
+        /** When one last said anything of it. */
+        long heardAt;
 
         Route(int group, int primary) {
             this.group = group;
@@ -115,9 +121,6 @@ final class Router {
     }
 
     void onLeadership(int from, int group, Leadership news) {
-        if (junctions.takeChange(from)) {
-            resendAllTo(from);
-        }
         Route route = route(group);
         if (news.term() >= route.term && !news.voters().isEmpty()) {
             route.voters = news.voters();
@@ -129,8 +132,9 @@ final class Router {
             learnGroups(new int[] {news.end()});
         }
         boolean firstHand = from == news.primary();
-        if (news.primary() == Replica.NOBODY && from != self && news.term() > 0) {
-            route.leaderlessAt = clock.now();
+        if (from != self && news.term() > 0) {
+            route.heardAt = clock.now();
+            route.leaderlessAt = news.primary() == Replica.NOBODY ? clock.now() : route.leaderlessAt;
         }
         if (news.primary() != Replica.NOBODY
                 && (news.term() > route.term || (firstHand && news.term() == route.term))) {
@@ -140,12 +144,24 @@ final class Router {
         }
     }
 
-    void onLinkClosed(int node) {
-        for (Route route : routes.values()) {
-            if (route.primary == node) {
-                search(route);
-            }
-        }
+    void tick() {
+        junctions.tick(this::resendAllTo);
+    }
+
+    void onLinkClosed(int peer) {
+        searchWhere(route -> junctions.leadsThrough(route.primary, peer));
+    }
+
+    /** A junction has lost its link to the node. */
+    void onLinkClosedAt(int junction, int node) {
+        searchWhere(route -> route.primary == node && junctions.leadsThrough(node, junction));
+    }
+
+    private void searchWhere(Predicate<Route> isBroken) {
+        routes.values().stream()
+                .filter(route -> route.primary != Replica.NOBODY && isBroken.test(route))
+                .toList()
+                .forEach(this::search);
     }
 
     private void follow(Route route, Leadership news) {
@@ -191,12 +207,18 @@ final class Router {
         if (route.doubtedSince == 0) {
             route.doubtedSince = now;
         }
-        // Longer than an election, or one that is a little slow would uproot the clients of every node.
-        boolean overdue = now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis * 3 / 2;
-        if (overdue || hearsNoReplicaOf(route)) {
-            // Nobody says that the group is down, so it is probably this node that is cut off from it.
+        if (seemsCutOff(route, now)) {
             relays.tellAll(relay -> relay.moveOnFrom(route.group, SEARCH_EVERY_MILLIS));
         }
+    }
+
+    /** While any replica answers, the primary is probably just slow, and would be slower if every client moved. */
+    private boolean seemsCutOff(Route route, long now) {
+        long silence = now - Math.max(route.doubtedSince, route.heardAt);
+        // Longer than an election, or one that is a little slow would uproot the clients of every node.
+        return silence >= giveUpMillis * 3 / 2
+                || now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis * PATIENT_TIMEOUTS
+                || (now - route.heardAt >= giveUpMillis * 4 / 5 && hearsNoReplicaOf(route));
     }
 
     /** True a little before the others elect a primary, so that this node's clients are with them by then. */

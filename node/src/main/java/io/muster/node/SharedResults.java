@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the large results that many calls share, as after a barrier. A result crosses the link to a node once, under an
- * id, and waits there in a {@link ResultCache} for the replies that name it. Results are told apart by their arrays.
+ * Sends the large results that many calls share, as after a barrier. A result crosses each link once, under an
+ * id, and waits at its far end in a {@link ResultCache} for the replies that name it. Results are told apart by their arrays.
  */
 final class SharedResults {
     /** A node that lost a result is sent it again after this long. Its cache keeps one for longer. */
@@ -32,8 +32,8 @@ final class SharedResults {
     private int oldest;
     private long lastId;
 
-    /** A result, the nodes that have it, and the tags of each relay that is yet to be sent it. */
-    static final class Shared {
+    /** A result, the peers that have it, and the tags of each relay that is yet to be sent it. */
+    final class Shared {
         private final byte[] result;
         private final long id;
         private final long since;
@@ -49,7 +49,7 @@ final class SharedResults {
 
         /** Whether another reply to the relay costs only a few bytes. */
         boolean isKnownTo(int origin) {
-            return promised.contains(Envelopes.nodeOf(origin));
+            return promised.contains(hopTo(origin));
         }
     }
 
@@ -83,7 +83,7 @@ final class SharedResults {
         if (shared.tags.isEmpty()) {
             unsent.add(shared);
         }
-        shared.promised.add(Envelopes.nodeOf(origin));
+        shared.promised.add(hopTo(origin));
         shared.tags.computeIfAbsent(origin, _ -> new ByteWriter()).i64(tag);
     }
 
@@ -112,20 +112,20 @@ final class SharedResults {
     private void send(Shared shared, int origin, ByteWriter tags) {
         int node = Envelopes.nodeOf(origin);
         int relay = Envelopes.relayOf(origin);
-        byte[] result = shared.result;
-        int carried = shared.holders.add(node) ? result.length : 0;
+        ByteReader result = new ByteReader(shared.result);
+        ByteReader carried = shared.holders.add(hopTo(origin)) ? result : SharedReplies.NOTHING;
+        ByteReader answered = new ByteReader(tags.array(), 0, tags.size());
         if (node == self) {
-            relays.deliverShared(relay, new ByteReader(tags.array(), 0, tags.size()), new ByteReader(result), carried);
-            return;
+            relays.deliverShared(relay, answered, result, carried.remaining());
+        } else {
+            // The lane is that of the whole result, carried or not, so that no reply overtakes the result that it
+            // names.
+            new SharedReplies(relay, shared.id, carried, answered)
+                    .write(junctions.beginSharedReplies(node, result.remaining()));
         }
-        // The lane is that of the whole result, carried or not, so that no reply overtakes the result that it names.
-        junctions
-                .beginSharedReplies(node, result.length)
-                .varint(relay)
-                .varint(Long.BYTES + Integer.BYTES + carried + tags.size())
-                .i64(shared.id)
-                .i32(carried)
-                .raw(result, 0, carried)
-                .raw(tags.array(), 0, tags.size());
+    }
+
+    private int hopTo(int origin) {
+        return junctions.hopBackTo(Envelopes.nodeOf(origin));
     }
 }

@@ -6,68 +6,74 @@ import io.muster.node.relay.Envelopes;
 import io.muster.placement.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.MalformedException;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
- * Gathers what a large or busy cluster's routers and primaries say to each other onto few links, through the junctions of a
- * {@link Square}. So a hot primary gets batches rather than a packet for every call. Answers go back the way that
- * requests last came.
- *
- * <p>A junction may lose what it is given. Questions of who leads go the same way as calls, so they show that: while
- * they go unanswered the two junctions are tried in turn, and at last the direct link.
+ * Carries what routers and primaries say to each other, directly or through other nodes. In a large cluster the ways to
+ * a primary make a tree, so it gets batches and totals from a few links rather than packets from every node. In any
+ * cluster a junction is the way round a broken link. Answers go back the way that requests last came.
  */
 public final class Junctions {
-    private static final int NONE = -1;
-    private static final long NEXT_WAY_MILLIS = 250;
-
-    /** Long, because a node that is merely overloaded would be dialed by every other. */
-    private static final long DIRECT_AFTER_MILLIS = 2000;
-
-    /** How long a way that brought an answer, when others did not, is kept to. */
-    private static final long DETOUR_MILLIS = 10_000;
-
-    /** After this long, an open question or the way that a request came says nothing any more. */
-    private static final long STALE_MILLIS = 1000;
+    private static final long REMIND_MILLIS = 1000;
 
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
     private final Square square;
-    private final Int2ObjectMap<Way> ways = new Int2ObjectOpenHashMap<>();
-
-    /** The peers through which one node is reached. Each may be that node itself. */
-    private static final class Way {
-        int out = NONE;
-        boolean changed;
-        int back;
-        long backAt;
-        int detour;
-        long detourAt;
-        long askedAt;
-        long unansweredSince;
-    }
+    private final Pathfinder pathfinder;
+    private final Int2ObjectMap<Way> waysBack = new Int2ObjectOpenHashMap<>();
+    /** When each primary was last told the way back, by a probe. */
+    private final Int2LongMap remindedAt = new Int2LongOpenHashMap();
+    /** For each primary, the peers whose calls this node has passed on to it. */
+    private final Int2ObjectMap<IntSet> callers = new Int2ObjectOpenHashMap<>();
 
     public Junctions(int self, Peers peers, NodeClock clock, JunctionSettings settings) {
         this.self = self;
         this.peers = peers;
         this.clock = clock;
         square = new Square(self, peers, clock, settings);
+        pathfinder = new Pathfinder(square, peers, clock, this::probe);
     }
 
     public void useMap(ClusterMap map) {
         square.useMap(map);
     }
 
-    public void onLinkClosed(int node) {
-        square.avoid(node);
+    /** Reports each node whose calls have left a way that may have lost them. */
+    public void tick(IntConsumer onLoss) {
+        pathfinder.tick(onLoss);
+    }
+
+    public void onLinkClosed(int peer) {
+        pathfinder.onLinkClosed(peer);
+        IntSet affected = callers.remove(peer);
+        if (affected != null) {
+            affected.forEach(
+                    caller -> peers.begin(caller, Lane.DATA, Topic.LINK_CLOSED).varint(peer));
+        }
+    }
+
+    /** Whether what was last sent to the node took this peer's link. */
+    public boolean leadsThrough(int node, int peer) {
+        return pathfinder.leadsThrough(node, peer);
     }
 
     public void sendCalls(int primary, CallSection calls) {
         square.noteSent(calls);
-        calls.write(begin(primary, wayOutTo(primary), calls.length(), Topic.CALLS));
+        Way way = pathfinder.take(primary);
+        if (calls.kind() == Envelopes.Kind.COMBINED
+                && !way.isDirect()
+                && clock.now() - remindedAt.get(primary) >= REMIND_MILLIS) {
+            probe(primary, way, true); // A junction sends totals on as its own, so they do not show the way back.
+        }
+        calls.write(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
     }
 
     /** For what this node has added up as a junction. */
@@ -76,133 +82,121 @@ public final class Junctions {
     }
 
     public ByteWriter beginReplies(int home, int length) {
-        return begin(home, wayBackTo(home), length, Topic.REPLIES);
+        return begin(home, wayBackTo(home), Peers.laneFor(length), Topic.REPLIES);
     }
 
     public ByteWriter beginSharedReplies(int home, int resultBytes) {
-        return begin(home, wayBackTo(home), resultBytes, Topic.SHARED_REPLIES);
+        return begin(home, wayBackTo(home), Peers.laneFor(resultBytes), Topic.SHARED_REPLIES);
     }
 
-    public void askWhoLeads(int node, int group) {
-        Way way = way(node);
-        if (silence(way) == 0) {
-            way.unansweredSince = clock.now();
-        }
-        way.askedAt = clock.now();
-        int next = wayOutTo(node);
-        (next == node ? peers.ask(node, Lane.CONTROL, Topic.WHO_LEADS) : begin(node, next, Lane.DATA, Topic.WHO_LEADS))
-                .varint(group);
-    }
-
-    public void tellLeadership(int node, int group, Leadership leadership) {
-        leadership.write(
-                begin(node, wayBackTo(node), Lane.CONTROL, Topic.LEADERSHIP).varint(group));
+    /** The peer to which replies for this node are given. */
+    public int hopBackTo(int home) {
+        return home == self ? self : wayBackTo(home).firstHopTo(home);
     }
 
     /** What is waiting on the links that replies to this node take. */
     public long backlogBytes(int home) {
-        int junction = wayBackTo(home);
-        return peers.backlogBytes(home) + (junction == home ? 0 : peers.backlogBytes(junction));
+        return peers.backlogBytes(hopBackTo(home));
     }
 
-    /** Notes the peer that brought a sender's calls or question, which may be the sender itself. */
-    public void noteRequest(int sender, int peer) {
-        Way way = way(sender);
-        way.back = peer;
-        way.backAt = clock.now();
-    }
-
-    /** The same for its replies, or its word on who leads. */
-    public void noteAnswer(int sender, int peer) {
-        Way way = way(sender);
-        if (silence(way) >= NEXT_WAY_MILLIS) {
-            way.detour = peer;
-            way.detourAt = clock.now();
+    /** Asked when calls are slow, so it also puts the way in doubt. */
+    public void askWhoLeads(int node, int group) {
+        Way way = Way.DIRECT;
+        if (node != self) {
+            pathfinder.doubt(node);
+            way = pathfinder.take(node);
         }
-        way.unansweredSince = 0;
+        (way.isDirect() ? peers.ask(node, Lane.CONTROL, Topic.WHO_LEADS) : begin(node, way, Lane.DATA, Topic.WHO_LEADS))
+                .varint(group);
     }
 
-    /** True once after the way to a node has changed: calls that took the old one may be lost. */
-    public boolean takeChange(int node) {
-        Way way = way(node);
-        boolean changed = way.changed;
-        way.changed = false;
-        return changed;
+    public void tellLeadership(int node, int group, Leadership leadership) {
+        Way way = wayBackTo(node);
+        leadership.write(begin(node, way, way.isDirect() ? Lane.CONTROL : Lane.DATA, Topic.LEADERSHIP)
+                .varint(group));
     }
 
-    public static Topic readCarried(ByteReader in) {
-        Topic topic = Topic.read(in);
-        return switch (topic) {
-            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP -> topic;
-            default -> throw new MalformedException("a junction does not carry " + topic);
-        };
+    /** Notes the way by which a sender's calls or question came. */
+    public void noteRequest(int sender, Way way) {
+        waysBack.put(sender, way.reversed());
     }
 
-    /** Passes on the message that follows in the reader, unless it is combined calls, which go to be added up. */
-    public void passOn(int sender, int destination, ByteReader in, Consumer<CallSection> combined) {
+    /** The same for its replies. */
+    public void noteReplies(int sender, Way way) {
+        pathfinder.onAnswer(sender, way.reversed());
+    }
+
+    public void onProbe(int sender, Way way, ByteReader in) {
+        long sentAt = in.varint();
+        if (in.bool()) {
+            noteRequest(sender, way);
+        }
+        begin(sender, way.reversed(), Lane.DATA, Topic.ECHO).varint(sentAt);
+    }
+
+    public void onEcho(int sender, Way way, ByteReader in) {
+        pathfinder.onEcho(sender, way.reversed(), in.varint());
+    }
+
+    /** Passes on the message that follows in the reader. Its last junction gives combined calls to be added up instead. */
+    public void passOn(Passage passage, ByteReader in, Consumer<CallSection> combined) {
         int start = in.position();
-        Topic topic = readCarried(in);
-        if (topic == Topic.CALLS) {
-            CallSection calls = CallSection.read(in);
-            if (calls.kind() == Envelopes.Kind.COMBINED) {
-                combined.accept(calls);
-                return;
+        switch (passage.topic()) {
+            case CALLS -> {
+                CallSection calls = CallSection.read(in);
+                int next = passage.hopAfter(self);
+                if (passage.way().first() == self && next == passage.destination()) {
+                    callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(passage.sender());
+                }
+                if (calls.kind() == Envelopes.Kind.COMBINED && next == passage.destination()) {
+                    combined.accept(calls);
+                    return;
+                }
             }
-        } else {
-            in.natural(); // The group, or the relay.
+            case REPLIES -> {
+                in.natural(); // The relay.
+                in.skip(in.count());
+            }
+            case LEADERSHIP -> {
+                in.natural(); // The group.
+                Leadership.read(in);
+            }
+            case PROBE -> {
+                in.varint();
+                in.bool();
+            }
+            default -> in.varint(); // A question's group, or an echo's time.
         }
-        if (topic == Topic.LEADERSHIP) {
-            Leadership.read(in);
-        } else if (topic != Topic.WHO_LEADS && topic != Topic.CALLS) {
-            in.skip(in.count());
-        }
-        ByteWriter out = topic == Topic.WHO_LEADS
-                ? peers.ask(destination, Lane.DATA, Topic.VIA)
-                : peers.begin(destination, Lane.DATA, Topic.VIA);
-        out.varint(sender).varint(destination).raw(in.array(), start, in.position() - start);
+        int length = in.position() - start;
+        beginOnward(passage, length).raw(in.array(), start, length);
     }
 
-    private ByteWriter begin(int destination, int next, int bytes, Topic topic) {
-        // Bulk is worth a packet of its own, and a junction would carry its bytes twice.
-        Lane lane = Peers.laneFor(bytes);
-        return begin(destination, lane == Lane.BULK ? destination : next, lane, topic);
+    /** Starts the next leg of a message, on the lane for so many bytes. */
+    public ByteWriter beginOnward(Passage passage, int bytes) {
+        int next = passage.hopAfter(self);
+        boolean isAnswered = passage.topic() == Topic.PROBE && next == passage.destination();
+        return passage.write(
+                isAnswered
+                        ? peers.ask(next, Lane.DATA, Topic.VIA)
+                        : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
     }
 
-    private ByteWriter begin(int destination, int next, Lane lane, Topic topic) {
-        return next == destination
+    /** Probes take the lane of ordinary calls, so that they show a stall of that connection alone. */
+    private void probe(int node, Way way, boolean isInUse) {
+        if (isInUse) {
+            remindedAt.put(node, clock.now());
+        }
+        begin(node, way, Lane.DATA, Topic.PROBE).varint(clock.now()).bool(isInUse);
+    }
+
+    private ByteWriter begin(int destination, Way way, Lane lane, Topic topic) {
+        return way.isDirect()
                 ? peers.begin(destination, lane, topic)
-                : peers.begin(next, Lane.DATA, Topic.VIA)
-                        .varint(self)
-                        .varint(destination)
-                        .u8(topic.code());
+                : new Passage(self, destination, way, topic).write(peers.begin(way.first(), lane, Topic.VIA));
     }
 
-    private int wayBackTo(int node) {
-        Way way = way(node);
-        return clock.now() - way.backAt < STALE_MILLIS ? way.back : square.junctionTo(node);
-    }
-
-    private int wayOutTo(int node) {
-        Way way = way(node);
-        int next = clock.now() - way.detourAt < DETOUR_MILLIS ? way.detour : square.junctionTo(node);
-        long silence = silence(way);
-        if (silence >= DIRECT_AFTER_MILLIS) {
-            next = node;
-        } else if (silence / NEXT_WAY_MILLIS % 2 == 1) {
-            next = square.otherJunctionTo(node, next);
-        }
-        way.changed |= way.out != NONE && way.out != next;
-        way.out = next;
-        return next;
-    }
-
-    private long silence(Way way) {
-        return way.unansweredSince == 0 || clock.now() - way.askedAt >= STALE_MILLIS
-                ? 0
-                : Math.max(1, clock.now() - way.unansweredSince);
-    }
-
-    private Way way(int node) {
-        return ways.computeIfAbsent(node, _ -> new Way());
+    private Way wayBackTo(int node) {
+        Way way = waysBack.get(node);
+        return way == null ? square.usualWayBackTo(node) : way;
     }
 }

@@ -23,10 +23,16 @@ public enum Topic {
     DIGEST,
     /** Bytes for the housekeeper. */
     HOUSEKEEPING,
-    /** Sender, destination, then a message to or from a router, on its way through one of the {@link Junctions}. */
+    /** A {@link Passage}, then a message to or from a router, on its way through {@link Junctions}. */
     VIA,
     /** Relay, length, then a result's id, the result unless the node has it already, and the tags that it answers. */
     SHARED_REPLIES,
+    /** The sender's time, and whether its calls take this way. */
+    PROBE,
+    /** The probe's time. */
+    ECHO,
+    /** A node to which the sender has passed on the receiver's calls, on a link that has now broken. */
+    LINK_CLOSED,
     /** A step in accepting the sender's epoch, or the receiver's. */
     HANDSHAKE,
     /** How far some other nodes' disks are known to have got. */
@@ -41,6 +47,13 @@ public enum Topic {
     /** Replication batches by itself and has few peers. Calls and replies go everywhere, a few at a time. */
     boolean mayWait() {
         return this == CALLS || this == REPLIES || this == SHARED_REPLIES || this == VIA;
+    }
+
+    boolean passesJunctions() {
+        return switch (this) {
+            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP, PROBE, ECHO -> true;
+            default -> false;
+        };
     }
 
     @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.

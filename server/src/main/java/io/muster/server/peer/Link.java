@@ -175,6 +175,7 @@ final class Link {
 
     private void write(LinkSocket socket, long now) {
         writtenAt = now;
+        network.stalls().onWrite(socket.channel(), now);
         outbox.flushTo(socket.channel());
     }
 
@@ -193,6 +194,7 @@ final class Link {
         rival = null;
         used = true;
         peer.linkOpened();
+        network.stalls().onWrite(socket.channel(), System.nanoTime());
         outbox.flushTo(socket.channel());
     }
 

@@ -2,21 +2,16 @@ package io.muster.server.peer;
 
 import io.muster.server.net.FrameReader;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollChannelOption;
 
 /** A greeted connection to a peer, which hands its packets to its link. Owned by the node thread. */
 final class LinkSocket extends FrameReader {
     private static final int MAX_PACKET_BYTES = 64 << 20;
-
-    /** Without a limit, TCP's retries back off, and a link stays stuck for seconds after its network has healed. */
-    private static final int UNACKNOWLEDGED_MILLIS = 1500;
 
     private final Link link;
 
     LinkSocket(Channel channel, Link link) {
         super(channel, MAX_PACKET_BYTES);
         this.link = link;
-        channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
     }
 
     @Override

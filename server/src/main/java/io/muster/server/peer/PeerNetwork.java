@@ -55,6 +55,7 @@ public final class PeerNetwork implements Network {
     private final EventThread thread;
     private final Bootstrap dialer;
     private final LinkPacer pacer;
+    private final StallWatch stalls;
     private final Knocker knocker;
     private List<Address> seeds = List.of();
     private final Map<Integer, List<Peer>> peers = new HashMap<>();
@@ -66,6 +67,7 @@ public final class PeerNetwork implements Network {
         this.bounds = bounds;
         thread = nodeThread;
         pacer = new LinkPacer(nodeThread);
+        stalls = new StallWatch(nodeThread);
         knocker = new Knocker(nodeThread, transport, self.security());
         dialer = dialerOn(nodeThread, transport);
         nodeThread.every(bounds.idleMillis(), () -> peers.values().forEach(all -> all.forEach(Peer::retireIdleLinks)));
@@ -228,6 +230,10 @@ public final class PeerNetwork implements Network {
 
     LinkPacer pacer() {
         return pacer;
+    }
+
+    StallWatch stalls() {
+        return stalls;
     }
 
     Receiver receiver() {

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.cluster.PeerNetwork.around;
 import static io.muster.simulation.cluster.PeerNetwork.between;
 
+import io.muster.node.Lane;
 import org.junit.jupiter.api.Test;
 
 /** The worst wait, in simulated time, of callers on every node while the primary fails. It is all timeouts. */
@@ -34,6 +35,20 @@ class FailoverWaitsTest extends WaitsStory {
     @Test
     void aPrimaryThatOneNodeCannotReach() {
         network.drop(between(a, c));
-        assertNobodyWaits(1000);
+        assertNobodyWaits(350);
+    }
+
+    @Test
+    void aClientThatCannotMoveIsRoutedRoundTheGap() {
+        call(clientOnlyOf(c));
+        network.drop(between(a, c));
+        assertNobodyWaits(350);
+    }
+
+    @Test
+    void oneStalledConnection() {
+        call(clientOnlyOf(c));
+        network.hold(between(a, c).and(packet -> packet.lane() == Lane.DATA));
+        assertNobodyWaits(350);
     }
 }

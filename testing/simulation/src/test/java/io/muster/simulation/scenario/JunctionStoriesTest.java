@@ -67,12 +67,12 @@ class JunctionStoriesTest extends Story {
     }
 
     @Test
-    void callsGoDirectlyWhenNeitherJunctionCanReachThePrimary() {
+    void callsTakeALongerWayWhenNeitherJunctionCanReachThePrimary() {
         network.drop(between(junction, a));
         network.drop(between(cluster.machineOf(7), a));
 
         Answer answer = client.call(ADD);
-        within(4 * SECOND, answer::isGiven);
+        within(SECOND, answer::isGiven);
         assertReturns(answer, 1);
     }
 

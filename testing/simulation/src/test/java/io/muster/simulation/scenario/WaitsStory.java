@@ -21,7 +21,7 @@ abstract class WaitsStory extends Story {
         world.runFor(SECOND);
     }
 
-    private void call(SimulatedClient client) {
+    void call(SimulatedClient client) {
         long began = world.now();
         client.call(ADD).then(_ -> {
             worstWait = Math.max(worstWait, world.now() - began);

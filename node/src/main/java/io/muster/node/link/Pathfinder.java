@@ -1,0 +1,194 @@
+package io.muster.node.link;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the way for this node's calls to each other node. Silence cannot tell a broken way from a slow primary, and to
+ * change ways is to send everything again, which a slow primary can least afford. So silence only sends probes along other
+ * ways, and calls leave theirs when another has answered and theirs still has not.
+ */
+final class Pathfinder {
+    private static final long FIRST_PROBE_GAP_MILLIS = 100;
+    private static final long LONGEST_PROBE_GAP_MILLIS = 500;
+    /** A node that wakes from a pause answers all its probes at once, in any order. */
+    private static final long LEAST_GRACE_MILLIS = 30;
+    /** How often a detour is reconsidered, and for how long a doubt that nobody repeats is kept. */
+    private static final long REVIEW_MILLIS = 1000;
+
+    private final Square square;
+    private final Peers peers;
+    private final NodeClock clock;
+    private final Prober prober;
+    private final Int2ObjectMap<Destination> destinations = new Int2ObjectOpenHashMap<>();
+    private final List<Destination> doubted = new ArrayList<>();
+    private final IntArrayList lossy = new IntArrayList();
+    /** Peers that seem to be gone, and since when. They are passed over as junctions until they are heard again. */
+    private final Int2LongMap lostAt = new Int2LongOpenHashMap();
+
+    /** Sends a probe, whose echo comes back the same way. */
+    interface Prober {
+        void probe(int node, Way way, boolean isInUse);
+    }
+
+    private static final class Destination {
+        final int node;
+
+        @Nullable
+        Way detour;
+
+        Way lastTaken = Way.DIRECT;
+        long reviewedAt;
+        /** Since when the way in use has owed an answer, or 0. */
+        long silentSince;
+
+        long doubtedAt;
+        long nextProbeAt;
+        int turn;
+        /** A way that has answered during the silence. */
+        @Nullable
+        Way better;
+
+        long leaveAt;
+
+        Destination(int node) {
+            this.node = node;
+        }
+    }
+
+    Pathfinder(Square square, Peers peers, NodeClock clock, Prober prober) {
+        this.square = square;
+        this.peers = peers;
+        this.clock = clock;
+        this.prober = prober;
+    }
+
+    /** For a message that is about to be sent. */
+    Way take(int node) {
+        Destination to = destination(node);
+        Way usual = square.usualWayTo(node);
+        if (to.detour == null && !usual.isDirect() && isLost(usual.first())) {
+            if (to.lastTaken.equals(usual)) {
+                lossy.add(node);
+            }
+            leave(to, square.secondWayTo(node));
+        }
+        if (to.detour != null && clock.now() - to.reviewedAt >= REVIEW_MILLIS) {
+            to.reviewedAt = clock.now();
+            prober.probe(node, usual, false);
+        }
+        to.lastTaken = to.detour == null ? usual : to.detour;
+        return to.lastTaken;
+    }
+
+    /** Whether what was last sent to the node took this peer's link. */
+    boolean leadsThrough(int node, int peer) {
+        Destination to = destinations.get(node);
+        return (to == null ? node : to.lastTaken.firstHopTo(node)) == peer;
+    }
+
+    /** Calls to the node are slow. */
+    void doubt(int node) {
+        Destination to = destination(node);
+        to.doubtedAt = clock.now();
+        if (to.silentSince == 0) {
+            to.silentSince = clock.now();
+            to.nextProbeAt = clock.now() + FIRST_PROBE_GAP_MILLIS;
+            to.turn = 0;
+            if (!doubted.contains(to)) {
+                doubted.add(to);
+            }
+            prober.probe(node, take(node), true);
+        }
+    }
+
+    /** Replies or an echo have come back along the way. */
+    void onAnswer(int node, Way way) {
+        Destination from = destinations.get(node);
+        if (from != null && way.equals(from.lastTaken)) {
+            trust(from);
+        }
+    }
+
+    void onEcho(int node, Way way, long sentAt) {
+        onAnswer(node, way);
+        Destination from = destination(node);
+        if (from.silentSince == 0) {
+            if (way.equals(square.usualWayTo(node))) {
+                from.detour = null; // Both ways work, so nothing has been lost.
+            }
+        } else if (from.better == null && sentAt > from.silentSince) {
+            from.better = way;
+            from.leaveAt = clock.now() + Math.max(LEAST_GRACE_MILLIS, 2 * (clock.now() - sentAt));
+        }
+    }
+
+    void onLinkClosed(int peer) {
+        lostAt.put(peer, clock.now());
+    }
+
+    /** Reports each node whose calls have left a way that may have lost them. */
+    void tick(IntConsumer onLoss) {
+        long now = clock.now();
+        for (int i = 0; i < doubted.size(); i++) {
+            Destination to = doubted.get(i);
+            if (to.better != null && now >= to.leaveAt) {
+                int first = to.lastTaken.firstHopTo(to.node);
+                if (peers.lastHeard(first) < to.silentSince) {
+                    lostAt.put(first, now);
+                }
+                leave(to, to.better);
+                lossy.add(to.node);
+            } else if (now - to.doubtedAt >= REVIEW_MILLIS) {
+                trust(to);
+            } else if (to.silentSince != 0 && now >= to.nextProbeAt) {
+                probeOtherWays(to, now);
+            }
+        }
+        doubted.removeIf(to -> to.silentSince == 0);
+        while (!lossy.isEmpty()) {
+            onLoss.accept(lossy.popInt());
+        }
+    }
+
+    private void probeOtherWays(Destination to, long now) {
+        to.nextProbeAt = now + Math.clamp((now - to.silentSince) / 2, FIRST_PROBE_GAP_MILLIS, LONGEST_PROBE_GAP_MILLIS);
+        Way inUse = take(to.node);
+        Way spare = square.spareWayTo(to.node, to.turn);
+        Stream.of(inUse, square.usualWayTo(to.node), square.secondWayTo(to.node), spare)
+                .distinct()
+                .limit(to.turn++ == 0 ? 2 : Long.MAX_VALUE) // Or a longer way might win the race against the next best.
+                .forEach(way -> prober.probe(to.node, way, way.equals(inUse)));
+    }
+
+    private void leave(Destination to, Way better) {
+        to.detour = better;
+        to.lastTaken = better;
+        to.reviewedAt = clock.now();
+        trust(to);
+    }
+
+    private static void trust(Destination to) {
+        to.silentSince = 0;
+        to.better = null;
+    }
+
+    private boolean isLost(int peer) {
+        if (lostAt.containsKey(peer) && peers.lastHeard(peer) > lostAt.get(peer)) {
+            lostAt.remove(peer);
+        }
+        return lostAt.containsKey(peer);
+    }
+
+    private Destination destination(int node) {
+        return destinations.computeIfAbsent(node, Destination::new);
+    }
+}

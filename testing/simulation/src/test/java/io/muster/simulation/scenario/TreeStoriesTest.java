@@ -1,0 +1,155 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.node.link.JunctionSettings;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.PeerNetwork.Packet;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Vector;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Every node of a square has a worker that merges and reads 64 KiB, and the primary is in its first corner. Run it with
+ * -Dwidth=29 to count a large cluster's links and bytes.
+ */
+class TreeStoriesTest extends CombiningStory {
+    private static final int WIDTH = Integer.getInteger("width", 7);
+    private static final int BRANCHES = 2 * (WIDTH - 1);
+    private static final int GOSSIP_NEIGHBOURS = 6;
+    private static final int BYTES = 64 << 10;
+    private static final Request LARGE_MERGE = Request.of("map", TOTAL.name(), "merge", "sums", large(1));
+
+    private final List<SimulatedClient> workers =
+            workers(1, this::clientOnlyOf, cluster.machines().toArray(Machine[]::new));
+    private final Map<List<Machine>, Long> bytesByLink = new HashMap<>();
+    private final Set<Machine> primarysPeers = new HashSet<>();
+
+    @Override
+    Setup setup() {
+        return new Setup(WIDTH * WIDTH).groups(1, 3).junctions(new JunctionSettings(2, 2, 0));
+    }
+
+    @BeforeEach
+    void watch() {
+        world.runFor(2 * SECOND); // Nodes that start with no replicas seek the directory until they hear gossip.
+        network.drop(packet -> {
+            if (packet.bytes() != null) {
+                bytesByLink.merge(List.of(packet.from(), packet.to()), (long) packet.bytes().length, Long::sum);
+            }
+            if (packet.to().equals(a)) {
+                primarysPeers.add(packet.from());
+            }
+            return false;
+        });
+    }
+
+    @Test
+    void largeTotalsAreAddedUpOnTheirWay() {
+        Cut gathering = network.hold(packet -> packet.lane() == Lane.BULK);
+        List<Answer> merges = callAll(workers, LARGE_MERGE);
+        world.runFor(20 * MILLISECOND);
+        bytesByLink.clear();
+        gathering.heal();
+        assertAllSucceed(merges);
+
+        long received = bytesByLink.entrySet().stream()
+                .filter(link -> link.getKey().getLast().equals(a))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        System.out.printf("%d nodes: the primary got %d KiB from %d%n", workers.size(), received >> 10, peers());
+        assertThat(peers()).isLessThanOrEqualTo(BRANCHES + GOSSIP_NEIGHBOURS);
+        assertThat(received).isLessThan(2L * BRANCHES * BYTES);
+        assertReturns(send(TOTAL), large(workers.size()));
+    }
+
+    @Test
+    void aLargeResultCrossesEachLinkOnce() {
+        resultOf(workers.getFirst().call(LARGE_MERGE));
+        world.runFor(50 * MILLISECOND);
+        bytesByLink.clear();
+
+        callAll(workers, TOTAL).forEach(read -> assertReturns(read, large(1)));
+
+        assertThat(bytesByLink.values()).allMatch(bytes -> bytes < BYTES * 5 / 4);
+        assertThat(bytesByLink)
+                .extractingFromEntries(
+                        link -> link.getValue() > BYTES / 2 ? link.getKey().getFirst() : null)
+                .filteredOn(a::equals)
+                .hasSize(BRANCHES);
+    }
+
+    @Test
+    void aSlowPrimaryIsNotSentEverythingAgain() {
+        Cut backlog = network.hold(this::bringsCalls);
+        List<Answer> merges = callAll(workers, LARGE_MERGE);
+        world.runFor(800 * MILLISECOND);
+        backlog.heal();
+
+        assertAllSucceed(merges);
+        world.runFor(100 * MILLISECOND);
+        assertThat(counted(COMBINED_CALLS_RESENT)).isZero();
+    }
+
+    @Test
+    void aVerySlowPrimaryGetsNoMoreLinksAndKeepsItsTerm() {
+        long term = replicaOn(a).term();
+        Cut backlog = network.hold(this::bringsCalls);
+        List<Answer> adds = callAll(workers, ADD);
+        world.runFor(4 * SECOND);
+        backlog.heal();
+
+        assertAllSucceed(adds);
+        assertThat(peers()).isLessThanOrEqualTo(BRANCHES + GOSSIP_NEIGHBOURS);
+        assertThat(replicaOn(a).term()).isEqualTo(term);
+    }
+
+    @Test
+    void totalsAndResultsGoRoundABrokenBranchUntilItHeals() {
+        Machine junction = cluster.machineOf(3 * WIDTH);
+        Cut gap = network.drop(between(junction, a));
+        List<Answer> merges = callAll(workers, LARGE_MERGE);
+        within(400 * MILLISECOND, () -> merges.stream().allMatch(Answer::isGiven));
+        List<Answer> reads = callAll(workers, TOTAL);
+        within(50 * MILLISECOND, () -> reads.stream().allMatch(Answer::isGiven));
+        reads.forEach(read -> assertReturns(read, large(workers.size())));
+
+        gap.heal();
+        world.runFor(SECOND);
+        assertAllSucceed(callAll(workers, ADD));
+        bytesByLink.clear();
+        assertAllSucceed(callAll(workers, LARGE_MERGE));
+        assertThat(bytesByLink.get(List.of(junction, a))).isGreaterThan(BYTES / 2);
+    }
+
+    private boolean bringsCalls(Packet packet) {
+        return packet.to().equals(a) && packet.lane() != Lane.CONTROL;
+    }
+
+    private int peers() {
+        return primarysPeers.size();
+    }
+
+    private static Vector large(long merges) {
+        return Vector.of(new SplittableRandom(1)
+                .longs(BYTES / Long.BYTES, -1L << 50, 1L << 50)
+                .map(each -> each * merges)
+                .toArray());
+    }
+}
