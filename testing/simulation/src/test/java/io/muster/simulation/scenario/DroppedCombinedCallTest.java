@@ -2,7 +2,6 @@ package io.muster.simulation.scenario;
 
 import static io.muster.node.PathEvent.MEMBERS_PROBED;
 import static io.muster.node.PathEvent.MEMBERS_SENT_BACK;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
 import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +26,7 @@ class DroppedCombinedCallTest extends CombiningStory {
     void itsMemberFindsOutByAProbeWhetherItRan(boolean hadRun) {
         Machine home = cluster.machineOf(3);
         List<SimulatedClient> workers = workers(1, this::clientOnlyOf, home);
-        Cut outage = network.drop(hadRun ? oneWay(a, home) : oneWay(home, a));
+        Cut outage = network.drop(packet -> home.equals(hadRun ? packet.to() : packet.from()));
         List<Answer> merges = callAll(workers, MERGE);
         world.runFor(3 * SECOND);
         outage.heal();
