@@ -8,13 +8,24 @@ import org.jspecify.annotations.Nullable;
 /** Where every group of a map should be, worked out in short steps: teams, then shares, then levelling. */
 final class Draft {
     private final ClusterMap map;
+    private final boolean isFinal;
     private final Teams teams;
     private @Nullable Shares shares;
     private @Nullable Levelling levelling;
 
     Draft(ClusterMap map) {
+        this(map, new Stage(map.activeMembers(), true));
+    }
+
+    Draft(ClusterMap map, Stage stage) {
         this.map = map;
-        teams = new Teams(map.activeMembers(), map.dataGroups());
+        isFinal = stage.isLast();
+        teams = new Teams(stage.nodes(), map.dataGroups());
+    }
+
+    /** Whether no further stage follows this plan. */
+    boolean isFinal() {
+        return isFinal;
     }
 
     long basis() {
@@ -50,7 +61,9 @@ final class Draft {
                 orders.add(new Order(Order.Kind.INTEND, group.id(), nodes));
             }
         }
-        orders.add(Order.of(Order.Kind.PLANNED, map.groups().size()));
+        if (isFinal) {
+            orders.add(Order.of(Order.Kind.PLANNED, map.groups().size()));
+        }
         return orders;
     }
 }

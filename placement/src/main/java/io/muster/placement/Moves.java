@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Lets the intended moves start a few at a time for each node, repairs first, and removes nodes that are drained. */
 final class Moves {
     /** A move that takes longer may belong to a group that cannot serve, and no longer holds others up. */
-    private static final long STALLED_MILLIS = 60_000;
+    static final long STALLED_MILLIS = 60_000;
 
     private final int perNode;
     private final Map<Integer, Long> movingSince = new HashMap<>();

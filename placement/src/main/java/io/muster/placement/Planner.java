@@ -28,6 +28,10 @@ final class Planner {
     private int groupCount;
     private long splitProgressAt;
     private long idleVersion;
+    /** The intentions are those of a {@link Stage} that another will follow. */
+    private boolean isStageUnderWay;
+
+    private long stageProgressAt;
 
     Planner(
             HousekeepingSettings settings,
@@ -54,6 +58,8 @@ final class Planner {
                 return null;
             }
             Decision placed = new Decision(draft.basis(), draft.orders());
+            isStageUnderWay = !draft.isFinal();
+            stageProgressAt = now;
             draft = null;
             return placed;
         }
@@ -65,6 +71,7 @@ final class Planner {
         if (map.header().rosterVersion() != rosterVersion) {
             rosterVersion = map.header().rosterVersion();
             draft = null;
+            isStageUnderWay = false;
             // Only a change that brings work restarts the wait: a removal does not.
             if (map.members().stream().anyMatch(member -> member.isLive() && member.changedAt() == rosterVersion)) {
                 rosterChangedAt = now;
@@ -84,6 +91,13 @@ final class Planner {
                     .map(node -> Order.of(Order.Kind.GIVE_UP, node))
                     .toList();
         }
+        isStageUnderWay &= now - stageProgressAt < Moves.STALLED_MILLIS
+                && !map.groups().stream().allMatch(Group::isSettled);
+        if (isStageUnderWay) {
+            List<Order> due = moves.due(map, suspects.keySet(), now);
+            stageProgressAt = due.isEmpty() ? stageProgressAt : now;
+            return due;
+        }
         if (!map.header().planned()) {
             return now - rosterChangedAt < settings.settleMillis() ? List.of() : splitOrDraft(map, now);
         }
@@ -96,12 +110,13 @@ final class Planner {
 
     /** Splits come first, since they move no data and let the moves be small. */
     private List<Order> splitOrDraft(ClusterMap map, long now) {
-        List<Order> splits = Splits.due(map);
+        Stage stage = Stage.next(map);
+        List<Order> splits = Splits.due(map, stage);
         if (!splits.isEmpty()) {
             splitProgressAt = now;
         } else if (now - splitProgressAt >= SPLIT_PATIENCE_MILLIS
                 || map.groups().stream().allMatch(group -> group.splitAt() == Group.NONE)) {
-            draft = new Draft(map);
+            draft = new Draft(map, stage);
         }
         return splits;
     }

@@ -11,12 +11,12 @@ final class Splits {
 
     private Splits() {}
 
-    static List<Order> due(ClusterMap map) {
+    static List<Order> due(ClusterMap map, Stage stage) {
         List<Group> groups = map.dataGroups();
         int smallest = groups.stream().mapToInt(Group::size).min().orElseThrow();
         List<Group> halved =
                 groups.stream().filter(group -> 2 * group.size() > 3 * smallest).toList();
-        if (halved.isEmpty() && areTooFew(groups.size(), map)) {
+        if (halved.isEmpty() && areTooFew(groups.size(), map, stage)) {
             halved = groups;
         }
         return halved.stream()
@@ -26,7 +26,10 @@ final class Splits {
     }
 
     /** Dead members count, since they may come back: a death is no time to split. */
-    private static boolean areTooFew(int groups, ClusterMap map) {
+    private static boolean areTooFew(int groups, ClusterMap map, Stage stage) {
+        if (!stage.isLast()) {
+            return groups < stage.nodes().size(); // One for each node will do, and takes the fewest moves.
+        }
         int nodes = (int) map.members().stream()
                 .filter(member -> member.state() != Member.State.DRAINING)
                 .count();

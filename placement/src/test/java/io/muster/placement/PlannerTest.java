@@ -54,6 +54,25 @@ class PlannerTest {
                 .isBetween(1, HousekeepingSettings.defaults().movesPerNode());
     }
 
+    @ParameterizedTest
+    @CsvSource({"100,0", "300,3", "850,0"})
+    void aFewNodesGrowIntoVeryManyInStagesThatKeepZonesApart(int nodes, int zones) {
+        IdealCluster cluster = new IdealCluster(Layouts.founded(3, zones));
+        cluster.join(nodes - 3, zones);
+
+        for (int steps = 0; !cluster.map.isSettled(); steps++) {
+            assertThat(steps).isLessThan(500);
+            cluster.step();
+            assertThat(cluster.map.groups().stream()
+                            .filter(group -> group.target().contains(0))
+                            .count())
+                    .isLessThan(100);
+            assertThat(Layouts.fewestDomains(cluster.map, zones == 0 ? Member::machine : Member::zone))
+                    .isEqualTo(3);
+        }
+        assertWellPlaced(cluster.map);
+    }
+
     @Test
     void aClusterGrowsFromOneNodeToFortyEightOneAtATimeAndShrinksBack() {
         IdealCluster cluster = new IdealCluster(Layouts.founded(1, 0));
