@@ -40,3 +40,14 @@ What no design can mend is an item that is handed over in the seconds before the
 TCP's keepalive closes the connection of a machine that has gone, in about 25 s, and is all that a Redis connection has. It
 cannot see through a proxy, so the main port also closes a connection after 90 s of silence. With unanswered calls it waits nine
 minutes, because a stopped process finds its replies in its socket long after their records have been forgotten.
+
+## What closing still lost
+
+Trials found three leaks. An async client closed its socket with the give-back unsent (29 of 30 items), because it waited only if a
+call was already under way. A named client forgot a call at its deadline, so it had nothing to withdraw. And a refused give-back
+had no caller to tell. Reading the code found a fourth: a blocking client gave its withdrawal a new request id before it had read its
+socket, so an item that had lain there for two minutes was dropped, and the group had forgotten it too.
+
+The rule is now that `close` either holds nothing or raises. We kept the two seconds for withdrawals, but an item in hand gets a
+call's whole deadline, since nothing else can recover it. A named client's item is not put back: it is in a record, and a rerun or a twin
+would get it a second time. Nor is its lease released, as a twin may be inside the lock.

@@ -42,7 +42,8 @@ spec:
   replicas: 3
   serviceName: muster-nodes
   podManagementPolicy: Parallel # No node is ready until the others run too.
-  minReadySeconds: 10
+  # With Parallel, a rolling update may stop one pod while another is down. docs/containers.md has a safe loop.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: muster}
   template:
@@ -78,6 +79,12 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.namespace}}
             - name: NODES
               value: muster-nodes.$(NAMESPACE).svc.cluster.local
+            - name: CPUS
+              valueFrom: {resourceFieldRef: {resource: requests.cpu}}
+            # Without a limit on CPU, the JVM would size its threads for the whole machine. It would also let
+            # buffers outside the heap grow as large as the heap, past the limit on memory.
+            - name: MUSTER_JAVA_OPTS
+              value: -XX:ActiveProcessorCount=$(CPUS) -XX:MaxDirectMemorySize=896m
           args:
             - node
             - --data=/var/lib/muster/data

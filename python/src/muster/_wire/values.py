@@ -125,16 +125,15 @@ def _write_array(parts: list[Bytes], value: Any) -> None:
 
 def _write_sparse(parts: list[Bytes], sparse: Sparse) -> None:
     """The node checks that the indices rise."""
-    element_type, shape = vectors.layout_of(sparse.values)
-    if element_type not in (INT64, FLOAT64) or len(shape) != 1:
-        raise bad_argument("a sparse vector's values are a row of int64 or float64")
+    wide = vectors.widened(sparse.values)
+    element_type, shape = vectors.layout_of(wide)
     if not len(sparse.indices) == shape[0] <= sparse.length:
         raise bad_argument("a sparse vector needs one index for each value, and no more than its length")
     check_size("a vector's length", sparse.length, MAX_VECTOR_LENGTH)
     parts += BYTE[SPARSE_LONGS if element_type == INT64 else SPARSE_DOUBLES], varint(int(sparse.length))
     vectors.write_indices(parts, sparse.indices)
     parts.append(varint(shape[0]))
-    vectors.write_elements(parts, sparse.values, element_type)
+    vectors.write_elements(parts, wide, element_type)
 
 
 def _key_order(key: object) -> bytes:

@@ -31,7 +31,7 @@ _SIGN_FILL = bytes(128) + b"\xff" * 128
 class Sparse(NamedTuple):
     """A vector of `length` elements, of which only those at `indices`, in rising order, are not zero.
 
-    `indices` and `values` are NumPy arrays or array.array. The values are int64 or float64.
+    `indices` and `values` are NumPy arrays or array.array. The values are sent as int64 or float64.
     """
 
     length: int
@@ -54,6 +54,17 @@ def layout_of(value: Any) -> tuple[int, tuple[int, ...]]:
             "convert it to one of those, or send its bytes"
         )
     return element_type, shape
+
+
+def widened(row: Any) -> Any:
+    """A sparse vector's values as int64 or float64, which hold them exactly."""
+    letter, shape = _letter_and_shape(row)
+    if letter not in tuple("?bBhHiIlLqQefd") or len(shape) != 1:
+        raise bad_argument(f"a sparse vector's values are a row of numbers, not {_name_of_elements(row)}")
+    wide = "d" if letter in "efd" else "q"
+    if letter in "LQ" and any(int(value) >> 63 for value in row):
+        raise bad_argument("a sparse vector's integers must fit in 64 signed bits")
+    return array(wide, row) if isinstance(row, (array, memoryview)) else row.astype(wide, copy=False)
 
 
 def write_layout(parts: list[Bytes], element_type: int, shape: tuple[int, ...]) -> None:

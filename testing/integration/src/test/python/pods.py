@@ -120,7 +120,14 @@ class Pod:
 
         for each in self._container["env"]:
             source = each.get("valueFrom")
-            variables[each["name"]] = fields[source["fieldRef"]["fieldPath"]] if source else expand(each["value"])
+            if source is None:
+                variables[each["name"]] = expand(each["value"])
+            elif "fieldRef" in source:
+                variables[each["name"]] = fields[source["fieldRef"]["fieldPath"]]
+            else:
+                kind, resource = source["resourceFieldRef"]["resource"].split(".")
+                variables[each["name"]] = self._container["resources"][kind][resource]
+        variables["MUSTER_JAVA_OPTS"] += " " + os.environ.get("MUSTER_JAVA_OPTS", "")
         paths = {each["mountPath"]: kubernetes.volume(name, each["name"]) for each in self._container["volumeMounts"]}
         paths["/opt/muster"] = kubernetes.archive
         entry = re.search("^ENTRYPOINT (.*)", (kubernetes.archive / "etc/Containerfile").read_text(), re.M)[1]

@@ -67,7 +67,7 @@ final class CallCommand implements Callable<Integer> {
     @Parameters(
             index = "3..*",
             paramLabel = "ARG",
-            description = "7, 0.5, a vector 1,2,3, float32:2x2:1,2,3,4, "
+            description = "7, 0.5, a vector 1,2,3, an array to merge float32:2x2:1,2,3,4, "
                     + "sparse:LENGTH:INDEX=VALUE,..., base64:BYTES, JSON, or else text.")
     private List<String> words = List.of();
 
@@ -155,7 +155,7 @@ final class CallCommand implements Callable<Integer> {
         }));
     }
 
-    /** At a command line, a name means the namespace that has it now. */
+    /** Whoever only looks means the namespace that has the name now. Any other caller may be an old run's straggler. */
     private static String tokenOf(String nameOrToken, Muster.Builder builder) {
         if (nameOrToken.contains("/")) {
             return nameOrToken;
@@ -168,7 +168,10 @@ final class CallCommand implements Callable<Integer> {
     private @Nullable Object callWith(@Nullable Object[] arguments) {
         Muster.Builder builder = cluster.client().deadline(Objects.requireNonNullElse(timeout, DEFAULT_TIMEOUT));
         if (namespace != null) {
-            builder.namespace(tokenOf(namespace, builder));
+            builder.namespace(
+                    identity == null && onlyReads() && !WAITS.contains(method)
+                            ? tokenOf(namespace, builder)
+                            : namespace);
         }
         if (identity != null) {
             builder.clientName(identity.client);

@@ -3,6 +3,7 @@ package io.muster.cli;
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
 import io.muster.server.net.Address;
+import io.muster.server.security.CredentialsFolder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ public final class ClusterOptions {
     @Option(
             names = "--credentials",
             paramLabel = "DIR",
-            description = "For a secured cluster: the `worker` or `operator` folder from `muster secure`. "
+            description = "For a secured cluster: the `worker`, `operator` or `node` folder from `muster secure`. "
                     + "Default: MUSTER_TLS_CA and MUSTER_TOKEN, or else MUSTER_CREDENTIALS.")
     private @Nullable Path folder;
 
@@ -41,8 +42,9 @@ public final class ClusterOptions {
     synchronized Optional<Credentials> credentials() {
         try {
             if (credentials == null) {
-                credentials = folder != null
-                        ? Credentials.read(folder)
+                Path given = folder;
+                credentials = given != null
+                        ? CredentialsFolder.operatorIn(given).orElseGet(() -> Credentials.read(given))
                         : Credentials.fromEnvironment().orElse(null);
             }
             return Optional.ofNullable(credentials);

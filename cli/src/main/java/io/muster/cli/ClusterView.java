@@ -9,6 +9,7 @@ import io.muster.state.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * A cluster at about one moment, as its nodes told it. {@link Survey} makes it.
  *
  * @param statuses by node id, of the nodes that answered
+ * @param blank the members at whose addresses a node runs on an empty folder
  */
-public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses) {
+public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set<Integer> blank) {
     /** Where an object lives. The primary is null while the group has none. */
     public record Location(int group, @Nullable String primary, List<String> replicas) {}
 
     public ClusterHealth health() {
         Map<Integer, List<ReplicaReport>> replicas = new TreeMap<>();
+        blank.forEach(node -> replicas.put(node, List.of()));
         statuses.forEach((node, status) -> replicas.put(node, status.replicas()));
         return ClusterHealth.of(map, replicas);
     }

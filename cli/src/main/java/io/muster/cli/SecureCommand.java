@@ -48,7 +48,10 @@ final class SecureCommand implements Callable<Integer> {
         try {
             if (renew) {
                 folder.renew(hosts, life);
-                System.out.println("Copy " + folder.node() + " to every node. Running nodes take it up by themselves.");
+                System.out.printf(
+                        "Copy node.pem and node.key from %s to every node, which takes them up as it runs.%n"
+                                + "Leave the other files: a node's tokens may be newer than those here.%n",
+                        folder.node());
             } else {
                 folder.create(hosts, life);
                 System.out.print("""

@@ -54,6 +54,7 @@ final class StatusCommand implements Callable<Integer> {
             String zone,
             String state,
             boolean up,
+            boolean blank,
             boolean full,
             @Nullable Long percentUsed,
             int replicas,
@@ -105,7 +106,8 @@ final class StatusCommand implements Callable<Integer> {
                 member.http(),
                 member.zone(),
                 member.state().name().toLowerCase(Locale.ROOT),
-                node.answered(),
+                status != null,
+                node.answered() && status == null,
                 status != null && status.full(),
                 status == null ? null : status.pressure().percentUsed(),
                 node.replicas(),
@@ -166,7 +168,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static String state(NodeRow node) {
-        String liveness = !node.up() ? "down" : node.full() ? "full" : "up";
+        String liveness = node.blank() ? "blank" : !node.up() ? "down" : node.full() ? "full" : "up";
         return node.state().equals("active") ? liveness : liveness + ", " + node.state();
     }
 }

@@ -9,10 +9,12 @@ import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
+import io.muster.server.BlankNodes;
 import io.muster.server.net.Address;
 import io.muster.state.Slots;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -22,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,8 +32,10 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks every node of a cluster how it is, all at once. It needs neither the directory nor any majority. */
@@ -48,6 +51,7 @@ public final class Survey {
     private final Map<String, String> failures = new ConcurrentHashMap<>();
     private final Map<String, String> clustersByAddress = new ConcurrentSkipListMap<>();
     private final Set<String> refusals = new ConcurrentSkipListSet<>();
+    private final Set<String> blankAddresses = ConcurrentHashMap.newKeySet();
     private volatile @Nullable MusterException denial;
 
     /** A node that takes longer than {@code timeout} counts as down. */
@@ -72,7 +76,7 @@ public final class Survey {
         return firstMap().map(first -> {
             Map<Integer, NodeStatus> statuses = new ConcurrentSkipListMap<>();
             askMembers(first, first.members(), statuses);
-            ClusterMap newest = newestMap(new ClusterView(first, statuses));
+            ClusterMap newest = newestMap(new ClusterView(first, statuses, Set.of()));
 
             askMembers(
                     newest,
@@ -80,7 +84,12 @@ public final class Survey {
                             .filter(member -> !member.address().equals(first.addressOf(member.id())))
                             .toList(),
                     statuses);
-            return new ClusterView(newest, statuses);
+            Set<Integer> blank = newest.members().stream()
+                    .filter(member -> member.equals(newest.memberAt(member.address())))
+                    .filter(member -> blankAddresses.contains(member.address()) && !statuses.containsKey(member.id()))
+                    .map(Member::id)
+                    .collect(Collectors.toSet());
+            return new ClusterView(newest, statuses, blank);
         });
     }
 
@@ -91,15 +100,32 @@ public final class Survey {
 
     /** A line for each address, given or in the map, at which a node of another cluster answers. */
     List<String> strangersTo(ClusterMap map) {
-        Set<String> addresses = new TreeSet<>(seeds);
-        map.members().forEach(member -> addresses.remove(member.address()));
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            addresses.forEach(address -> threads.execute(() -> read(address, Operation.NODE_TYPE, "status", timeout)));
-        }
+        Set<String> members = map.members().stream().map(Member::address).collect(Collectors.toSet());
+        inParallel(
+                seeds,
+                seed -> inParallel(
+                        addressesBehind(seed)
+                                .filter(address -> !members.contains(address))
+                                .toList(),
+                        address -> read(address, Operation.NODE_TYPE, "status", timeout)));
         return clustersByAddress.entrySet().stream()
                 .filter(found -> !found.getValue().equals(map.clusterId()))
                 .map(found -> found.getKey() + " belongs to another cluster, " + found.getValue())
                 .toList();
+    }
+
+    /** A client would take whichever answered first. */
+    private Stream<String> addressesBehind(String seed) {
+        List<InetSocketAddress> places = Address.parse(seed).lookUp(timeout).join();
+        return places.size() < 2
+                ? Stream.of(seed)
+                : places.stream().map(place -> Address.of(place).toString());
+    }
+
+    private static <T> void inParallel(List<T> items, Consumer<T> action) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            items.forEach(item -> threads.execute(() -> action.accept(item)));
+        }
     }
 
     /** A client that talks to this node and no other. */
@@ -116,6 +142,7 @@ public final class Survey {
         Muster.Builder _ = clients.get(); // Unreadable credentials are reported here, and not lost on another thread.
         denial = null;
         clustersByAddress.clear();
+        blankAddresses.clear();
         CompletableFuture<Optional<ClusterMap>> first = new CompletableFuture<>();
         CompletableFuture<?>[] all = seeds.stream()
                 .map(seed -> CompletableFuture.runAsync(
@@ -145,14 +172,13 @@ public final class Survey {
     }
 
     private void askMembers(ClusterMap map, List<Member> members, Map<Integer, NodeStatus> statuses) {
-        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            members.forEach(member ->
-                    threads.execute(() -> read(member.address(), Operation.NODE_TYPE, "status", timeout)
-                            .filter(answer -> answer.clusterId().equals(map.clusterId()))
-                            .map(answer -> NodeStatus.decode(answer.bytes()))
-                            .filter(status -> status.node() == member.id())
-                            .ifPresent(status -> statuses.put(member.id(), status))));
-        }
+        inParallel(
+                members,
+                member -> read(member.address(), Operation.NODE_TYPE, "status", timeout)
+                        .filter(answer -> answer.clusterId().equals(map.clusterId()))
+                        .map(answer -> NodeStatus.decode(answer.bytes()))
+                        .filter(status -> status.node() == member.id())
+                        .ifPresent(status -> statuses.put(member.id(), status)));
     }
 
     private Optional<ClusterMap> mapAt(String address, String type, Duration limit) {
@@ -169,6 +195,9 @@ public final class Survey {
             clustersByAddress.put(address, clusterId);
             return bytes == null ? Optional.empty() : Optional.of(new Answer(clusterId, bytes));
         } catch (MusterException e) {
+            if (BlankNodes.caused(e)) {
+                blankAddresses.add(address);
+            }
             if (e.status() == Status.DENIED || e.status() == Status.MALFORMED) {
                 denial = e;
                 if (type.equals(Operation.NODE_TYPE)) { // A worker is always refused the directory's own map.

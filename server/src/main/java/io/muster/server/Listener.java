@@ -117,7 +117,7 @@ final class Listener {
                 if (length > 0 && frame[0] == Frames.PEER_HELLO) {
                     founders.noteCaller(this, frame, length);
                 }
-                refuse(Status.NOT_SENT, waitingFor);
+                refuse(Status.NOT_SENT, BlankNodes.explain(waitingFor));
             }
         }
 

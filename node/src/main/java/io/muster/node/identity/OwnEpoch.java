@@ -42,6 +42,12 @@ final class OwnEpoch {
         return saved == null ? null : DiskHistory.read(new ByteReader(saved));
     }
 
+    /** How far the folder got in its last epoch. */
+    static long writesIn(Map<Integer, byte[]> records) {
+        byte[] saved = records.get(WRITES_KEY);
+        return saved == null ? 0 : new ByteReader(saved).varint();
+    }
+
     DiskHistory history() {
         return history;
     }

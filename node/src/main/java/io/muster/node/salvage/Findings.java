@@ -7,7 +7,7 @@ import java.util.List;
  * What a salvage found.
  *
  * @param map the newest that any folder had
- * @param remarks on folders that are blank or damaged
+ * @param remarks on folders that are blank, damaged or old
  * @param ranges in order, with the directory last
  * @param renamedNamespaces those that have data, but whose own names were lost
  */

@@ -1,6 +1,7 @@
 package io.muster.node.salvage;
 
 import io.muster.node.Seat;
+import io.muster.node.identity.OldCopies;
 import io.muster.node.identity.Upgrade;
 import io.muster.node.salvage.Findings.Range;
 import io.muster.node.salvage.Findings.Verdict;
@@ -33,6 +34,7 @@ public final class Salvage {
 
     private final GroupState.Factory states;
     private final List<SurveyedFolder> folders = new ArrayList<>();
+    private final List<SurveyedFolder> oldCopies = new ArrayList<>();
     private final List<Copy> copies = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
     private final Reconciliation reconciliation = new Reconciliation();
@@ -49,6 +51,7 @@ public final class Salvage {
             }
         }
         refuseTwoUpgrades();
+        findOldCopies();
         for (SurveyedFolder folder : folders) {
             folder.survey(states, reconciliation::noteTypesOf);
             copies.addAll(folder.copies());
@@ -126,6 +129,20 @@ public final class Salvage {
         }
     }
 
+    private void findOldCopies() {
+        for (SurveyedFolder folder : folders) {
+            folders.stream()
+                    .filter(witness -> OldCopies.isExposedBy(
+                            witness.records(), folder.seat().node(), folder.records()))
+                    .findFirst()
+                    .ifPresent(witness -> {
+                        oldCopies.add(folder);
+                        remarks.add(folder.name() + " is an old copy: " + witness.name()
+                                + " has seen its node's disk at a later point.");
+                    });
+        }
+    }
+
     private NavigableSet<Integer> bounds() {
         NavigableSet<Integer> bounds = new TreeSet<>(List.of(Slots.DIRECTORY, Slots.DIRECTORY + 1));
         copies.forEach(copy -> bounds.addAll(List.of(copy.group(), copy.end())));
@@ -161,10 +178,11 @@ public final class Salvage {
         return new Range(start, end, whole ? Verdict.WHOLE : Verdict.PERHAPS_OLD, List.copyOf(absent));
     }
 
-    /** Of several folders of one node, any may be the one that it last ran on. */
+    /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */
     private boolean hasAllOf(int node, int group) {
-        List<SurveyedFolder> own =
-                folders.stream().filter(folder -> folder.seat().node() == node).toList();
+        List<SurveyedFolder> own = folders.stream()
+                .filter(folder -> folder.seat().node() == node && !oldCopies.contains(folder))
+                .toList();
         return !own.isEmpty() && own.stream().allMatch(folder -> folder.hasAllOf(group));
     }
 }

@@ -41,12 +41,21 @@ public final class Monitor {
             if (status.credentials().expired()) {
                 return "the node's certificate has expired";
             } else if (!serving
+                    || !map.groups().stream().allMatch(this::holdsItsShareOf)
                     || status.replicas().stream().anyMatch(replica -> replica.recovering() || replica.lost())) {
                 return "starting, catching up or stopping";
             } else if (status.replicas().stream().anyMatch(ReplicaReport::restoring)) {
                 return ClusterHealth.UNFINISHED_RESTORE;
             }
             return null;
+        }
+
+        /** A blank node has no replica that could say that it is recovering. One that has yet to split holds both parts. */
+        private boolean holdsItsShareOf(io.muster.placement.Group group) {
+            return group.moving()
+                    || !group.target().contains(status.node())
+                    || status.replicas().stream()
+                            .anyMatch(replica -> replica.group() <= group.id() && group.id() < replica.end());
         }
     }
 

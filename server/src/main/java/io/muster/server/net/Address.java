@@ -30,6 +30,12 @@ public record Address(String host, int port) {
         return new Address(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
+    /** In numbers, so that it stands for this place only. */
+    public static Address of(InetSocketAddress place) {
+        String host = place.getAddress().getHostAddress();
+        return new Address(host.contains(":") ? "[" + host + "]" : host, place.getPort());
+    }
+
     public Address withPort(int other) {
         return new Address(host, other);
     }

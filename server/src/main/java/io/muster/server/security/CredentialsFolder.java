@@ -3,6 +3,7 @@ package io.muster.server.security;
 import static io.muster.client.Credentials.AUTHORITY_FILE;
 import static io.muster.client.Credentials.TOKEN_FILE;
 
+import io.muster.client.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Everything that secures one cluster, in a folder for each kind of holder. Only the owner can read any of it. */
@@ -33,6 +35,20 @@ public record CredentialsFolder(Path root) {
 
     public Path authority() {
         return root.resolve("authority");
+    }
+
+    /** If this is a node's folder: an operator's credentials, for commands that run beside the node. */
+    public static Optional<Credentials> operatorIn(Path folder) {
+        Path tokens = folder.resolve(Tokens.OPERATORS_FILE);
+        try {
+            return Files.exists(tokens)
+                    ? Optional.of(Credentials.of(
+                            folder.resolve(AUTHORITY_FILE),
+                            Tokens.read(tokens, null).first()))
+                    : Optional.empty();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new IllegalArgumentException("cannot read an operator's token from " + folder + ": " + e, e);
+        }
     }
 
     /** Whether any of the folders is there. */

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 
 /** What a node shows and whom it trusts. It is checked as it is read, so that a mistake is not left to handshakes. */
 record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Certificate> authorities) {
@@ -31,6 +32,9 @@ record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Cer
 
     static final String RENEW = "make a new one with `muster secure --renew`";
 
+    private static final List<String> SERVER_AND_CLIENT_USE =
+            List.of(KeyPurposeId.id_kp_serverAuth.getId(), KeyPurposeId.id_kp_clientAuth.getId());
+
     static NodeCertificate read(Path folder) throws IOException, GeneralSecurityException {
         NodeCertificate node = new NodeCertificate(
                 Pem.readKey(folder.resolve(KEY_FILE)),
@@ -38,6 +42,7 @@ record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Cer
                 Pem.readCertificates(folder.resolve(Credentials.AUTHORITY_FILE)));
         node.checkExpiry();
         node.checkIssuer();
+        node.checkUses();
         node.checkKey();
         if (!namesNode(node.chain.getFirst())) {
             throw new CertificateException(FILE + " does not have the name " + Tls.NODE_NAME);
@@ -87,6 +92,21 @@ record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Cer
         } catch (CertPathValidatorException e) {
             throw new CertificateException(
                     Credentials.AUTHORITY_FILE + " does not vouch for " + FILE + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** A node is the server of its clients and a client of its peers. Open links would hide a fault until a restart. */
+    private void checkUses() throws GeneralSecurityException {
+        for (X509Certificate certificate : chain) {
+            List<String> uses = certificate.getExtendedKeyUsage();
+            if (uses != null && !uses.containsAll(SERVER_AND_CLIENT_USE)) {
+                throw new CertificateException(FILE + " must be signed for both server and client use, or nodes cannot "
+                        + "link: it needs the extended key usages serverAuth and clientAuth");
+            }
+        }
+        boolean[] usage = chain.getFirst().getKeyUsage();
+        if (usage != null && !usage[0]) {
+            throw new CertificateException(FILE + " needs the key usage digitalSignature");
         }
     }
 

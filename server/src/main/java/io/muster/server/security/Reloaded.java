@@ -27,7 +27,7 @@ final class Reloaded<T> {
     private volatile @Nullable String problem;
 
     interface Loader<T> {
-        T load() throws IOException, GeneralSecurityException;
+        T load(@Nullable T inUse) throws IOException, GeneralSecurityException;
     }
 
     Reloaded(String what, List<Path> files, Loader<T> loader) throws IOException, GeneralSecurityException {
@@ -36,7 +36,7 @@ final class Reloaded<T> {
         this.loader = loader;
         loadedContents = contents(files);
         polledContents = loadedContents;
-        value = loader.load();
+        value = loader.load(null);
     }
 
     T get() {
@@ -60,7 +60,7 @@ final class Reloaded<T> {
             if (polledContents.equals(loadedContents)) {
                 problem = null;
             } else if (polledContents.equals(before)) {
-                value = loader.load();
+                value = loader.load(value);
                 loadedContents = polledContents;
                 problem = null;
                 LOG.info("Reloaded the node's {}", what);

@@ -47,8 +47,8 @@ public final class TlsSecurity implements Security {
     private @Nullable String loggedExpiry;
 
     TlsSecurity(Path folder) throws IOException, GeneralSecurityException {
-        contexts = new Reloaded<>("certificate", TlsContexts.filesIn(folder), () -> TlsContexts.read(folder));
-        tokens = new Reloaded<>("tokens", TokenFiles.in(folder), () -> TokenFiles.read(folder));
+        contexts = new Reloaded<>("certificate", TlsContexts.filesIn(folder), _ -> TlsContexts.read(folder));
+        tokens = new Reloaded<>("tokens", TokenFiles.in(folder), inUse -> TokenFiles.read(folder, inUse));
         own = Credentials.ofPem(
                 contexts.get().authority(), tokens.get().operators().first());
     }

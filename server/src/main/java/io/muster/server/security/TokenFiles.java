@@ -14,9 +14,9 @@ record TokenFiles(Tokens workers, Tokens operators) {
         return List.of(folder.resolve(Tokens.WORKERS_FILE), folder.resolve(Tokens.OPERATORS_FILE));
     }
 
-    static TokenFiles read(Path folder) throws IOException, GeneralSecurityException {
-        Tokens workers = Tokens.read(folder.resolve(Tokens.WORKERS_FILE));
-        Tokens operators = Tokens.read(folder.resolve(Tokens.OPERATORS_FILE));
+    static TokenFiles read(Path folder, @Nullable TokenFiles inUse) throws IOException, GeneralSecurityException {
+        Tokens workers = Tokens.read(folder.resolve(Tokens.WORKERS_FILE), inUse == null ? null : inUse.workers);
+        Tokens operators = Tokens.read(folder.resolve(Tokens.OPERATORS_FILE), inUse == null ? null : inUse.operators);
         if (workers.overlap(operators)) {
             throw new GeneralSecurityException("a worker's token is also an operator's");
         }

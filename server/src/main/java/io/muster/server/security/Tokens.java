@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The tokens that give one role. There may be several, so that a new one can come into use before the old one goes. */
 final class Tokens {
@@ -41,10 +42,14 @@ final class Tokens {
         return HexFormat.of().formatHex(bytes);
     }
 
-    /** An error names the line and never quotes it, since it may hold a token. */
-    static Tokens read(Path file) throws IOException, GeneralSecurityException {
-        List<String> lines =
-                Files.readString(file).replace(BYTE_ORDER_MARK, "").lines().toList();
+    /**
+     * An error names the line and never quotes it, since it may hold a token.
+     *
+     * @param inUse what the file held before, if it has changed under a running node and so may be half written
+     */
+    static Tokens read(Path file, @Nullable Tokens inUse) throws IOException, GeneralSecurityException {
+        String text = Files.readString(file).replace(BYTE_ORDER_MARK, "");
+        List<String> lines = text.lines().toList();
         List<String> tokens = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
             String token = COMMENT.matcher(lines.get(i).strip()).replaceFirst("");
@@ -58,6 +63,11 @@ final class Tokens {
                         ("line %d of %s is neither a comment, which starts with #, nor a token:"
                                         + " %d to %d ASCII characters without spaces, as from `openssl rand -hex 32`")
                                 .formatted(i + 1, file.getFileName(), MIN_LENGTH, MAX_LENGTH));
+            }
+            boolean mayBeCut = i == lines.size() - 1 && text.endsWith(token) && token.length() < 2 * RANDOM_BYTES;
+            if (mayBeCut && inUse != null && !inUse.contain(token)) {
+                throw new GeneralSecurityException(
+                        "the last line of " + file.getFileName() + " may be half written: end it with a line break");
             }
             tokens.add(token);
         }

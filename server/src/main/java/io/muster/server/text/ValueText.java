@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -27,6 +28,10 @@ public final class ValueText {
     private static final String BYTES_PREFIX = "base64:";
     private static final String SPARSE_PREFIX = "sparse:";
 
+    /** Only these take an array's short form. For any other method, it could be meant as text. */
+    private static final Set<String> TAKING_NUMBERS =
+            Set.of("map merge", "map merge-and-get", "allreduce reduce", "allreduce contribute");
+
     private ValueText() {}
 
     /** Throws {@link IllegalArgumentException} for text that starts like a form and does not keep to it. */
@@ -37,8 +42,6 @@ public final class ValueText {
             return Base64.getDecoder().decode(text.substring(BYTES_PREFIX.length()));
         } else if (text.startsWith(SPARSE_PREFIX)) {
             return sparse(text.substring(SPARSE_PREFIX.length()));
-        } else if (ArrayText.isArray(text)) {
-            return ArrayText.parse(text);
         } else if (text.matches("(?s)[\\[{\"].*|true|false|null")) {
             return json(text);
         }
@@ -75,7 +78,12 @@ public final class ValueText {
 
     /** As {@link #parse}, for the argument at this index of a method. */
     public static @Nullable Object parseArgument(String type, String method, int index, String text) {
-        return index == 0 && isAlwaysText(type, method, text) ? text : parse(text);
+        if (index == 0 && isAlwaysText(type, method, text)) {
+            return text;
+        }
+        return ArrayText.isArray(text) && TAKING_NUMBERS.contains(type + " " + method)
+                ? ArrayText.parse(text)
+                : parse(text);
     }
 
     public static String format(@Nullable Object value) {

@@ -11,6 +11,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,9 +58,29 @@ class ReloadTest {
     @Test
     void aFileThatIsBeingWrittenIsNotUsed() throws IOException {
         write("worker.tokens", NEXT.substring(0, 20));
-        security.poll();
+        settle();
         assertThat(security.roleOf(NEXT.substring(0, 20))).isNull();
         assertThat(security.roleOf(first)).isNotNull();
+        assertThat(security.status().warnings().toString()).contains("may be half written");
+
+        write("worker.tokens", NEXT.substring(0, 20) + "\n");
+        settle();
+        assertThat(security.roleOf(NEXT.substring(0, 20))).isNotNull();
+    }
+
+    @Test
+    void aCertificateForServersOnlyIsNotTakenUp() throws Exception {
+        NodeCertificate good = NodeCertificate.read(folder.node());
+        X509CertificateHolder serverOnly = new X509v3CertificateBuilder(
+                        new JcaX509CertificateHolder(good.chain().getFirst()))
+                .replaceExtension(
+                        Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                .build(new JcaContentSignerBuilder(Authority.SIGNATURE)
+                        .build(Pem.readKey(folder.authority().resolve("ca.key"))));
+        write("node.pem", Pem.of(new JcaX509CertificateConverter().getCertificate(serverOnly)));
+        settle();
+        assertThat(security.status().reloadFailing()).isTrue();
+        assertThat(security.status().warnings().toString()).contains("both server and client use");
     }
 
     @Test

@@ -34,9 +34,15 @@ class ValueTextTest {
                     {"a":[1,2],"b":"c"} | LinkedHashMap
                     """)
     void aValueIsPrintedAsItIsTyped(String text, String type) {
-        Object value = ValueText.parse(text);
+        Object value = ValueText.parseArgument("map", "merge", 1, text);
         assertThat(value.getClass().getSimpleName()).isEqualTo(type);
         assertThat(ValueText.format(value)).isEqualTo(text);
+    }
+
+    @Test
+    void anArraysShortFormIsTextWhereTextCouldBeMeant() {
+        assertThat(ValueText.parseArgument("value", "set", 0, "int32:5")).isEqualTo("int32:5");
+        assertThat(ValueText.parseArgument("map", "put", 1, "bool:maybe")).isEqualTo("bool:maybe");
     }
 
     @Test
@@ -75,6 +81,6 @@ class ValueTextTest {
                 "{\"$array\":\"uint8\",\"shape\":[],\"elements\":[1]}"
             })
     void aBrokenFormIsRefusedInsteadOfBeingTakenForText(String text) {
-        assertThatIllegalArgumentException().isThrownBy(() -> ValueText.parse(text));
+        assertThatIllegalArgumentException().isThrownBy(() -> ValueText.parseArgument("map", "merge", 1, text));
     }
 }

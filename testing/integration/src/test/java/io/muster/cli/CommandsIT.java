@@ -109,6 +109,8 @@ class CommandsIT {
         shell.run("namespace drop night").succeeds();
         shell.run("namespace create night").succeeds();
         shell.run("call counter n add 1 --namespace", token).fails(1, "namespace");
+        shell.run("call counter n add 1 --namespace night").fails(1, "an earlier namespace");
+        shell.run("call counter n get --namespace night --client ada --seq 1").fails(1, "an earlier namespace");
         assertThat(shell.run("call counter n get --namespace night").succeeds()).isEqualTo("0");
     }
 

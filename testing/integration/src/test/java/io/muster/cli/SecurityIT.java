@@ -70,6 +70,7 @@ class SecurityIT {
         worker.run("backup", backup).fails(1, "only an operator");
         worker.run("call $node node backup-fetch 0 1 0").fails(1, "only an operator");
         operator.run("backup", backup).succeeds();
+        stranger.run("backup", backup, "--credentials", credentials.node()).succeeds();
         worker.run("restore", backup).fails(1, "only an operator");
     }
 

@@ -49,6 +49,22 @@ class SalvageStoriesTest extends Story {
     }
 
     @Test
+    void aFolderThatAnotherShowsToBeOldIsNoWitness() {
+        MemoryDisk.Copy old = folderOf(c);
+        c.crash();
+        c.start();
+        untilHealthy();
+        add(1);
+        world.runFor(2 * SECOND);
+        b.crash();
+        add(5);
+        Salvaged salvaged = salvage(folderOf(b), old);
+        assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.PERHAPS_OLD);
+        assertThat(salvaged.findings.remarks()).singleElement().asString().contains("folder 1 is an old copy");
+        assertThat(salvage(folderOf(b), old, folderOf(c)).verdictOn(ADD.name())).isEqualTo(Verdict.WHOLE);
+    }
+
+    @Test
     void aWipedNodeIsNoWitness() {
         c.crash();
         add(5);

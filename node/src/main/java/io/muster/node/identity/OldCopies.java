@@ -1,0 +1,18 @@
+package io.muster.node.identity;
+
+import java.util.List;
+import java.util.Map;
+
+/** Compares stopped nodes' folders, which are given by their records. */
+public final class OldCopies {
+    private OldCopies() {}
+
+    /** Whether the witness has seen the node's disk at a point that the node's folder has not reached. */
+    public static boolean isExposedBy(Map<Integer, byte[]> witness, int node, Map<Integer, byte[]> folder) {
+        DiskHistory history = OwnEpoch.savedIn(folder);
+        return PeerWatermarks.savedIn(witness).getOrDefault(node, List.of()).stream()
+                .anyMatch(seen -> history == null
+                        || !history.covers(seen)
+                        || (seen.epoch().equals(history.current()) && seen.writes() > OwnEpoch.writesIn(folder)));
+    }
+}
