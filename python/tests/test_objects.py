@@ -1,5 +1,4 @@
 import pickle
-import re
 import subprocess
 from array import array
 
@@ -148,9 +147,3 @@ print(stats.merge_and_get("k", array.array("q", [1])), threading.active_count())
 print({{"numpy", "asyncio", "ssl", "inspect", "typing", "re"}} & set(sys.modules))
 """
     assert output_of(python("-S", "-c", program)) == "array('q', [1]) 1\nset()\n"
-
-
-def test_the_manuals_examples_run(run):
-    examples = re.findall(r"```python\n(.*?)```", (ROOT / "docs/python-client.md").read_text(encoding="utf-8"), re.S)
-    assert examples
-    output_of(python("-c", "\n".join(examples)))

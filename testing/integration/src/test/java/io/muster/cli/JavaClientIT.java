@@ -84,19 +84,30 @@ class JavaClientIT {
                 import java.util.concurrent.*;
                 class Examples { public static void main(String... args) { String addresses = args[0]; %s } }
                 """.formatted(examples));
+        assertThat(runOnTheClientsJar(source).lines()).containsExactly("[4, 6]", "[4, 5]", "[4, 5]");
+    }
+
+    @Test
+    void theReadmesExampleRuns() throws Exception {
+        String example = Manual.blocks("../README.md", "java")
+                .getFirst()
+                .replace("127.0.0.1:7400", cluster.node(0).address());
+        assertThat(runOnTheClientsJar(Files.writeString(folder.resolve("Squares.java"), example)))
+                .isEqualTo("328350");
+    }
+
+    private static String runOnTheClientsJar(Path source) throws Exception {
         try (DirectoryStream<Path> jars =
                 Files.newDirectoryStream(Path.of("../../client/target"), "muster-client-*[0-9].jar")) {
             String jar = jars.iterator().next().toString();
-            assertThat(Manual.run(
-                                    ThisProgram.JAVA,
-                                    "--source",
-                                    "17",
-                                    "-cp",
-                                    jar,
-                                    source.toString(),
-                                    cluster.node(0).address())
-                            .lines())
-                    .containsExactly("[4, 6]", "[4, 5]", "[4, 5]");
+            return Manual.run(
+                    ThisProgram.JAVA,
+                    "--source",
+                    "17",
+                    "-cp",
+                    jar,
+                    source.toString(),
+                    cluster.node(0).address());
         }
     }
 

@@ -1,0 +1,30 @@
+import re
+import uuid
+
+from conftest import ROOT, command, output_of, python
+
+
+def examples(page):
+    found = re.findall(r"```python\n(.*?)```", (ROOT / page).read_text(encoding="utf-8"), re.S)
+    assert found
+    return "\n".join(found)
+
+
+def test_the_readmes_example_prints_what_it_says_every_time(run, tmp_path):
+    program = tmp_path / "squares.py"
+    program.write_text(examples("README.md"))
+    for _ in range(2):
+        assert f"# {output_of(python(program))}" in program.read_text()
+
+
+def test_the_tutorials_workers_agree_even_if_one_comes_late(run):
+    program, name = examples("docs/tutorial.md"), f"kmeans-{uuid.uuid4()}"
+    token = command("namespace", "create", name, "--ttl", "1h").strip()
+    workers = [python("-c", program, token) for _ in range(2)]
+    printed = {output_of(worker) for worker in workers} | {output_of(python("-c", program, token))}
+    assert printed == {"[[-5.0, -5.0], [5.0, 5.0]]\n"}
+    command("namespace", "drop", name)
+
+
+def test_the_clients_page_runs(run):
+    output_of(python("-c", examples("docs/python-client.md")))
