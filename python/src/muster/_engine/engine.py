@@ -147,6 +147,7 @@ class Engine:
         if channel is not None and channel.id is not None:
             self._send_queued(channel, channel.id, now)
             if calls.queued_bulk:
+                home.silence.call_sent(now)
                 channel.ask_for_room(next(iter(calls.queued_bulk)).most_frame_bytes())
             else:
                 channel.give_up_room()
@@ -194,6 +195,7 @@ class Engine:
             if not queued:
                 channel.give_up_room()
             self.calls.sent(call)
+            self.home.silence.call_sent(now)
             channel.send(*call.frame(self._namespace or 0, program.encoded_name, now))
 
     def _answer_locally(self, call: Call) -> bool:

@@ -1,4 +1,8 @@
-"""Decides when a quiet node is pinged, and when it has been quiet for too long."""
+"""Decides when a quiet node is pinged, and when it has been quiet for too long.
+
+A long wait pings more and more rarely, so a node that falls silent lengthens it by half at most, and thousands that
+wait at a barrier cost little.
+"""
 
 from __future__ import annotations
 
@@ -7,6 +11,8 @@ from .channel import Channel
 from .timing import NEVER
 
 _PING_AFTER = 0.2
+#: A node renews a waiting client's leases only while it has heard from it within 3 s.
+_LONGEST_REST = 1.5
 _PATIENCE = 0.45
 #: A node that has no stand-in gets this many times the usual patience.
 _LENIENCE = 4
@@ -20,12 +26,14 @@ class Silence:
     def __init__(self) -> None:
         self._recent_alarms = 0
         self._last_alarm_at = 0.0
+        self._last_call_at = 0.0
         self.reset()
 
     def reset(self) -> None:
         self.alarmed = False
         #: When `check` next has something to do.
         self.due = NEVER
+        #: In the future during a rest.
         self._since = NEVER
         self._pinged = False
         self._excuses = 0
@@ -40,6 +48,12 @@ class Silence:
     def expect_answer(self, now: float) -> None:
         """The clock runs on if the caller gives up, or short deadlines would hide a dead node."""
         if self._since == NEVER:
+            self._since = now + max(0.0, min((now - self._last_call_at) / 2 - _PING_AFTER, _LONGEST_REST))
+            self.due = self._since + _PING_AFTER
+
+    def call_sent(self, now: float) -> None:
+        self._last_call_at = now
+        if now < self._since:
             self._since = now
             self.due = now + _PING_AFTER
 
@@ -47,7 +61,7 @@ class Silence:
         if not self._pinged:
             channel.send(frames.frame(frames.PING))
             self._pinged = True
-            self.expect_answer(now)
+            self._since = min(self._since, now)
             self.due = max(now, self._since + _PING_AFTER) + self._patience(now) - _PING_AFTER
 
     def excuse(self, now: float) -> None:

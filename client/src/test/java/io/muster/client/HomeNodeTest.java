@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,8 +46,28 @@ class HomeNodeTest {
     void s3_aWaitExchangesPingsAndStaysWithANodeThatAnswers() {
         Connection home = waitOn(muster);
         cluster.run(10_000);
-        assertThat(home.pings).isEqualTo(50);
+        assertThat(home.pings).isEqualTo(11);
         assertThat(cluster.connections).hasSize(1);
+    }
+
+    @Test
+    void aLongWaitLeavesASilentNodeWithinTwoSeconds() {
+        Connection home = waitOn(muster);
+        cluster.run(60_000);
+        cluster.silent.add(home.address);
+        cluster.run(1950);
+        assertThat(home.closed).isTrue();
+    }
+
+    @Test
+    void aCallBesideALongWaitLeavesASilentNodeAsSoonAsAny() {
+        Connection home = waitOn(muster);
+        cluster.run(60_000);
+        cluster.silent.add(home.address);
+        CompletableFuture<Long> read = muster.counter("trees").getAsync();
+        cluster.run(450);
+        assertThat(read).isNotDone();
+        assertThat(home.closed).isTrue();
     }
 
     @Test

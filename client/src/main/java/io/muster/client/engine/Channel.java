@@ -65,6 +65,7 @@ final class Channel implements Link.Listener {
             ByteWriter out = new ByteWriter();
             int begun = Frames.begin(out, Frames.ROOM_WANTED);
             out.varint(frameBytes).endSection(begun);
+            home.onCallSent();
             send(out.toArray(), true);
         }
     }
@@ -76,6 +77,7 @@ final class Channel implements Link.Listener {
     }
 
     void send(byte[][] pieces, boolean alone) {
+        home.onCallSent();
         congested |= !link.send(pieces, alone);
     }
 

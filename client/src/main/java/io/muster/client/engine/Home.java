@@ -55,6 +55,7 @@ final class Home {
     private long deniedAt;
     private boolean everWelcomed;
     private boolean toldToMove;
+    private long turnAt;
     private int setbacks;
     private int quickHedgesLeft;
     private long nextAttemptAt = Long.MIN_VALUE;
@@ -90,6 +91,7 @@ final class Home {
 
     /** Runs at the end of every turn, and returns when it next needs one. */
     long maintain(boolean busy, long now) {
+        turnAt = now;
         long due = attempts.isEmpty() ? NEVER : reviewAttempts(busy, now);
         if (busy ? needsNode() : toldToMove && setbacks <= IDLE_TRIES) {
             if (now >= nextAttemptAt) {
@@ -105,6 +107,11 @@ final class Home {
             silence.expectAnswer(now);
         }
         return due;
+    }
+
+    /** Calls are sent after {@link #maintain}, in the same turn. */
+    void onCallSent() {
+        silence.onCallSent(turnAt);
     }
 
     long silenceDue() {

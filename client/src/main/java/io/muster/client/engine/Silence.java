@@ -4,19 +4,28 @@ import static io.muster.client.engine.Time.MILLIS;
 import static io.muster.client.engine.Time.NEVER;
 import static io.muster.client.engine.Time.SECONDS;
 
-/** Decides when a quiet node is pinged, and when it has been quiet for too long. */
+/**
+ * Decides when a quiet node is pinged, and when it has been quiet for too long. A long wait pings more and more rarely,
+ * so a node that falls silent lengthens it by half at most, and thousands that wait at a barrier cost little.
+ */
 final class Silence {
     /** A node that is known to be alive, or has no stand-in, gets this many times the usual patience. */
     static final int LENIENCE = 4;
 
     private static final long PING_AFTER = 200 * MILLIS;
+    /** A node renews a waiting client's leases only while it has heard from it within 3 s. */
+    private static final long LONGEST_REST = 1500 * MILLIS;
+
     private static final long PATIENCE = 450 * MILLIS;
     private static final long AFTER_OWN_PAUSE = 150 * MILLIS;
     private static final long ALARM_FORGOTTEN_AFTER = 5 * SECONDS;
     private static final int MAX_ALARMS = 5;
     private static final int MAX_EXCUSES = 3;
 
+    /** In the future during a rest. */
     private long since = NEVER;
+
+    private long lastCallAt;
     private long alarmAt = NEVER;
     private boolean pinged;
     private boolean alarmed;
@@ -33,6 +42,11 @@ final class Silence {
         reset();
     }
 
+    void onCallSent(long now) {
+        lastCallAt = now;
+        since = Math.min(since, now);
+    }
+
     void reset() {
         since = NEVER;
         alarmAt = NEVER;
@@ -43,7 +57,9 @@ final class Silence {
 
     /** An answer is owed. The clock runs on if its caller gives up, or short deadlines would hide a dead node. */
     void expectAnswer(long now) {
-        since = Math.min(since, now);
+        if (since == NEVER) {
+            since = now + Math.max(0, Math.min((now - lastCallAt) / 2 - PING_AFTER, LONGEST_REST));
+        }
     }
 
     boolean isAlarmed() {
@@ -58,7 +74,7 @@ final class Silence {
         if (!pinged) {
             channel.ping();
             pinged = true;
-            expectAnswer(now);
+            since = Math.min(since, now);
             alarmAt = Math.max(now, since + PING_AFTER) + patience(now) - PING_AFTER;
         }
     }
