@@ -11,8 +11,22 @@ from .._wire.primitives import MalformedError, Reader
 from . import names
 
 if TYPE_CHECKING:
+    from typing import Protocol
+
     from .._engine.channel import Keeper
-    from .driver import Driver
+    from .._engine.engine import Engine
+
+    class Links(Protocol):
+        """What a race needs of its driver."""
+
+        engine: Engine
+
+        def open_link(self, channel: Channel, place: names.Place) -> None: ...
+
+        def close_link(self, channel: Channel) -> None: ...
+
+        def finish_race(self, channel: Channel, winner: Channel) -> None: ...
+
 
 #: After this the engine is free to try other addresses, while the look-up runs on.
 _LOOKUP_PATIENCE = 0.2
@@ -31,7 +45,7 @@ class Race:
     Addresses are tried in waves that double in size, and one that fails is replaced at once.
     """
 
-    def __init__(self, channel: Channel, driver: Driver, now: float) -> None:
+    def __init__(self, channel: Channel, driver: Links, now: float) -> None:
         self.channel = channel
         self.due = now
         self.hello = channel.take_output()
@@ -109,7 +123,7 @@ class Race:
 class _Contender(Channel):
     """Stands in for the channel, and for its keeper, until the first frame shows what is at one address."""
 
-    def __init__(self, race: Race, driver: Driver) -> None:
+    def __init__(self, race: Race, driver: Links) -> None:
         super().__init__(race.channel.address, cast("Keeper", self), driver.engine, race.channel.opened_at)
         self._race = race
         self._real = race.channel

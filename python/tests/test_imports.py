@@ -1,0 +1,28 @@
+import ast
+import graphlib
+from importlib.util import resolve_name
+from pathlib import Path
+
+import muster
+
+SOURCES = Path(muster.__file__).parents[1]
+MODULES = {
+    ".".join(path.relative_to(SOURCES).with_suffix("").parts).removesuffix(".__init__"): path
+    for path in (SOURCES / "muster").rglob("*.py")
+}
+
+
+def imports_of(path):
+    """Those inside functions and for type checkers count too."""
+    package = ".".join(path.parent.relative_to(SOURCES).parts)
+    for node in ast.walk(ast.parse(path.read_text(encoding="utf-8"))):
+        if isinstance(node, ast.ImportFrom) and node.level:
+            module = resolve_name("." * node.level + (node.module or ""), package)
+            for alias in node.names:
+                yield f"{module}.{alias.name}" if f"{module}.{alias.name}" in MODULES else module
+
+
+def test_no_modules_import_each_other():
+    imports = {module: set(imports_of(path)) for module, path in MODULES.items()}
+    order = list(graphlib.TopologicalSorter(imports).static_order())
+    assert order.index("muster._errors") < order.index("muster._client")
