@@ -87,6 +87,12 @@ public final class Leader {
                 .toList();
     }
 
+    /** The member has the log up to here, as far as is known. */
+    public long matchIndexOf(int node) {
+        Feed feed = feedOf(node);
+        return feed == null ? 0 : feed.matchIndex;
+    }
+
     /** Whether some other voter is alive and fit to lead. */
     public boolean hasHeir() {
         return voterFeeds.stream().anyMatch(feed -> feed.isFit() && isAlive(feed));

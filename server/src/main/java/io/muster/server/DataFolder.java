@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class DataFolder implements AutoCloseable {
     private final ExecutorService logWriter = Fatal.worker("log");
     private final ExecutorService snapshotWriter = Fatal.worker("snapshots");
+    private final ExecutorService cleaner = Fatal.worker("cleaner");
     private final FileDisk disk;
     private final Store store;
     private final Store.Contents contents;
@@ -31,7 +32,7 @@ final class DataFolder implements AutoCloseable {
     DataFolder(Path path, Executor caller) {
         try {
             disk = new FileDisk(path);
-            StoreThreads threads = new StoreThreads(logWriter, snapshotWriter, caller, Fatal::halt);
+            StoreThreads threads = new StoreThreads(logWriter, snapshotWriter, cleaner, caller, Fatal::halt);
             store = new LogStore(disk, StoreSettings.defaults(), threads, new SecureRandom());
             contents = store.load();
         } catch (IOException | UncheckedIOException e) {
@@ -72,6 +73,7 @@ final class DataFolder implements AutoCloseable {
     public void close() throws IOException {
         logWriter.close();
         snapshotWriter.close();
+        cleaner.close();
         disk.close();
     }
 }

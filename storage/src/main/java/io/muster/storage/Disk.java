@@ -3,6 +3,7 @@ package io.muster.storage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One flat folder of files, and a mark kept outside it. A power loss may keep any part of what was not synced: a file's
@@ -21,8 +22,8 @@ public interface Disk {
     /** Deletes a file if it exists. */
     void delete(String name) throws IOException;
 
-    /** The same for a file that nothing needs, which a crash may leave cut short. It is slow, so that syncs are not. */
-    default void deleteGently(String name) throws IOException {
+    /** The same for a file that nothing needs, which a crash may leave cut short. It goes in steps, and rests between them if it may. */
+    default void deleteGently(String name, BooleanSupplier mayRest) throws IOException {
         delete(name);
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -131,7 +132,7 @@ public final class FileDisk implements Disk, Closeable {
 
     /** A file system may tell the drive of freed blocks at once, which holds up every sync for 0.6 ms a MiB. */
     @Override
-    public void deleteGently(String name) throws IOException {
+    public void deleteGently(String name, BooleanSupplier mayRest) throws IOException {
         watch.checkFolder();
         watch.unwatch(name);
         Path path = folder.resolve(name);
@@ -140,7 +141,9 @@ public final class FileDisk implements Disk, Closeable {
                 for (long left = file.length() - FREED_AT_ONCE_BYTES; left > 0; left -= FREED_AT_ONCE_BYTES) {
                     long start = System.nanoTime();
                     file.setLength(left);
-                    LockSupport.parkNanos(FREEING_REST_FACTOR * (System.nanoTime() - start));
+                    if (mayRest.getAsBoolean()) {
+                        LockSupport.parkNanos(FREEING_REST_FACTOR * (System.nanoTime() - start));
+                    }
                 }
             }
         }

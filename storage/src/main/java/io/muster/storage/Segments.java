@@ -22,7 +22,7 @@ final class Segments {
 
     private final Disk disk;
     private final StoreSettings settings;
-    private final Workers workers;
+    private final Trash trash;
     private final FreeSpace freeSpace;
     private final RandomGenerator salts;
     private final long lineage;
@@ -41,7 +41,7 @@ final class Segments {
             long lineage) {
         this.disk = disk;
         this.settings = settings;
-        this.workers = workers;
+        this.trash = new Trash(disk, workers, freeSpace);
         this.freeSpace = freeSpace;
         this.salts = salts;
         this.lineage = lineage;
@@ -124,9 +124,6 @@ final class Segments {
     }
 
     void deleteInBackground(String name) {
-        workers.inBackground(() -> {
-            disk.deleteGently(name);
-            freeSpace.look();
-        });
+        trash.add(name);
     }
 }

@@ -5,11 +5,15 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.protocol.ByteReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot being written, one frame to a chunk. Until the log adopts it, a restart deletes it. */
 final class SnapshotFile implements Store.SnapshotWriter {
+    /** On a busy disk each sync waits its turn, so a snapshot that is behind makes fewer. */
+    private static final int BEHIND_SYNC_FACTOR = 8;
+
     private enum Stage {
         WRITING,
         FINISHING,
@@ -25,9 +29,10 @@ final class SnapshotFile implements Store.SnapshotWriter {
     private final int group;
     private final long salt;
 
+    private final AtomicLong backlogBytes = new AtomicLong();
+
     // Changed only by the calling thread.
     private volatile Stage stage = Stage.WRITING;
-    private long backlogBytes;
     private Position end = Position.NOWHERE;
 
     // Owned by the snapshot writer's thread.
@@ -46,18 +51,19 @@ final class SnapshotFile implements Store.SnapshotWriter {
     @Override
     public void write(byte[] chunk) {
         invariant(stage == Stage.WRITING, "a snapshot is written only until it is finished or abandoned");
-        backlogBytes += chunk.length;
+        backlogBytes.addAndGet(chunk.length);
         workers.inBackground(() -> {
             if (stage != Stage.ABANDONED) {
                 writeChunk(chunk);
             }
-            workers.onCaller(() -> backlogBytes -= chunk.length);
+            backlogBytes.addAndGet(-chunk.length);
+            workers.onCaller(() -> {}); // Wakes the caller, which may be waiting for room.
         });
     }
 
     @Override
     public long backlogBytes() {
-        return backlogBytes;
+        return backlogBytes.get();
     }
 
     @Override
@@ -136,7 +142,8 @@ final class SnapshotFile implements Store.SnapshotWriter {
     private void writeChunk(byte[] chunk) throws IOException {
         file().write(new Frame().add(chunk));
         unsyncedBytes += chunk.length;
-        if (unsyncedBytes >= syncBytes) {
+        boolean behind = backlogBytes.get() > syncBytes;
+        if (unsyncedBytes >= (behind ? BEHIND_SYNC_FACTOR : 1) * syncBytes) {
             sync();
         }
     }

@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs each writer's tasks one at a time and in order. The first failure ends the work of both. */
+/** Runs each writer's tasks one at a time and in order. The first failure ends the work of all. */
 final class Workers {
     interface Task {
         void run() throws IOException;
@@ -16,12 +16,14 @@ final class Workers {
     private final StoreThreads threads;
     private final Lane log;
     private final Lane background;
+    private final Lane cleaner;
     private final AtomicBoolean failed = new AtomicBoolean();
 
     Workers(StoreThreads threads) {
         this.threads = threads;
         this.log = new Lane(threads.logWriter());
         this.background = new Lane(threads.snapshotWriter());
+        this.cleaner = new Lane(threads.cleaner());
     }
 
     void onLogWriter(Task task) {
@@ -30,6 +32,10 @@ final class Workers {
 
     void inBackground(Task task) {
         background.add(task);
+    }
+
+    void onCleaner(Task task) {
+        cleaner.add(task);
     }
 
     void onCaller(Runnable task) {

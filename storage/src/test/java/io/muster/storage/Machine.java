@@ -51,7 +51,10 @@ final class Machine {
         tasks.clear();
         failures.clear();
         store = new LogStore(
-                disk, settings, new StoreThreads(tasks::add, tasks::add, tasks::add, failures::add), random);
+                disk,
+                settings,
+                new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, failures::add),
+                random);
         return store.load();
     }
 

@@ -81,9 +81,9 @@ class RealFilesTest {
         Files.write(folder.resolve("alone"), new byte[3 << 20]);
         Path link = Files.createLink(folder.resolve("link"), Files.write(folder.resolve("linked"), new byte[3 << 20]));
         try (var disk = new FileDisk(folder)) {
-            disk.deleteGently("alone");
-            disk.deleteGently("linked");
-            disk.deleteGently("missing");
+            disk.deleteGently("alone", () -> true);
+            disk.deleteGently("linked", () -> true);
+            disk.deleteGently("missing", () -> true);
             assertThat(disk.list()).containsExactly("link", "lock", "mark");
         }
         assertThat(link).hasSize(3 << 20);

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 final class RealStore implements AutoCloseable {
     private final ExecutorService logWriter = Executors.newSingleThreadExecutor();
     private final ExecutorService snapshotWriter = Executors.newSingleThreadExecutor();
+    private final ExecutorService cleaner = Executors.newSingleThreadExecutor();
     private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
     private final FileDisk disk;
     final Store store;
@@ -32,7 +33,11 @@ final class RealStore implements AutoCloseable {
     RealStore(FileDisk disk, StoreSettings settings, UnaryOperator<Runnable> aroundTasks) {
         this.disk = disk;
         var threads = new StoreThreads(
-                until(logWriter, aroundTasks), until(snapshotWriter, aroundTasks), completions::add, this::fail);
+                until(logWriter, aroundTasks),
+                until(snapshotWriter, aroundTasks),
+                until(cleaner, aroundTasks),
+                completions::add,
+                this::fail);
         store = new LogStore(disk, settings, threads, new SplittableRandom());
         contents = store.load();
     }
@@ -71,7 +76,7 @@ final class RealStore implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        for (ExecutorService service : new ExecutorService[] {logWriter, snapshotWriter}) {
+        for (ExecutorService service : new ExecutorService[] {logWriter, snapshotWriter, cleaner}) {
             synchronized (service) {
                 service.shutdown();
             }

@@ -69,6 +69,10 @@ public final class Condition {
         return !stalled && !stopping;
     }
 
+    boolean isDiskStalled() {
+        return stalled;
+    }
+
     boolean isDiskSlow() {
         return slow;
     }

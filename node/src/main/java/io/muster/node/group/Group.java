@@ -182,7 +182,11 @@ public final class Group {
     void onRoomReport(int from, Message.Ack ack, RoomReport report) {
         host.lanes.onAck(from, ack);
         if (primary != null && ack.term() == replica.term()) {
-            primary.offers.onAck(from, ack, report.room(), services.clock().now());
+            long now = services.clock().now();
+            primary.offers.onAck(from, ack, report.room(), now);
+            primary.lags
+                    .of(from, now)
+                    .onOffer(report.pace(), now + services.settings().timing().electionMillis());
             if (report.wantsSnapshot() && !ack.accepted()) {
                 replica.log().trimThrough(appliedIndex); // It can take only a snapshot, once that is small enough.
             }
@@ -207,6 +211,11 @@ public final class Group {
         } else if (state != null) {
             state.handOver();
         }
+    }
+
+    @Nullable
+    Primary primary() {
+        return primary;
     }
 
     boolean isPrimary() {

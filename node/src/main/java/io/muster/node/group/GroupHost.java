@@ -26,6 +26,8 @@ final class GroupHost implements ReplicaHost {
     private final int id;
     private final RoomOffer offer;
     private GroupRecord record;
+    private long appendedBytes;
+    private double averageUse;
 
     GroupHost(Services services, Groups groups, int id, RoomOffer offer, GroupRecord record) {
         this.offer = offer;
@@ -61,6 +63,13 @@ final class GroupHost implements ReplicaHost {
         save(state);
     }
 
+    /** Bytes logged in a millisecond, averaged over about {@code spanMillis}. It was last asked {@code millis} ago. */
+    double averageUse(long millis, double spanMillis) {
+        averageUse = (averageUse * spanMillis + appendedBytes) / (spanMillis + millis);
+        appendedBytes = 0;
+        return averageUse;
+    }
+
     @Override
     public long now() {
         return services.clock().now();
@@ -75,7 +84,7 @@ final class GroupHost implements ReplicaHost {
     public void send(int node, Message message) {
         ByteWriter out = send(services.peers(), node, lanes.laneFor(node, message), id, message);
         if (message instanceof Message.Ack) {
-            new RoomReport(offer.room(), offer.wantsSnapshot).write(out);
+            new RoomReport(offer.room(), offer.wantsSnapshot, groups.throttle.offeredPace()).write(out);
         }
     }
 
@@ -87,6 +96,7 @@ final class GroupHost implements ReplicaHost {
     @Override
     public void append(long index, Entry entry) {
         services.store().append(id, index, entry.term(), entry.bytes());
+        appendedBytes += entry.bytes().length;
     }
 
     @Override

@@ -111,7 +111,7 @@ final class GroupLoader {
         untrimmedBytes += entry.bytes().length;
         if (untrimmedBytes >= TRIM_EVERY_BYTES) {
             untrimmedBytes = 0;
-            groups.trimLogs(services.settings().keptLogBytes() / 2);
+            KeptLogs.trimTo(groups.all(), services.settings().keptLogBytes() / 2);
         }
     }
 

@@ -18,8 +18,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +38,7 @@ public final class Groups {
     public final ReplicaTrust trust;
 
     final Snapshots snapshots;
+    final Throttle throttle;
     final CallRuns runs = new CallRuns();
     final LoneCaller loneCaller = new LoneCaller();
     long digestsCompared;
@@ -66,6 +65,7 @@ public final class Groups {
         backupWorker = new LazyState.Worker(
                 services.backupThread(), new CallRuns(), services.settings().deferredEntryBytes());
         snapshots = new Snapshots(services, this);
+        throttle = new Throttle(services, snapshots);
     }
 
     /** Restores the snapshots and replays the log. */
@@ -137,7 +137,7 @@ public final class Groups {
             group = greetStranger(from, id, message);
         }
         if (group != null) {
-            group.replica.receive(from, missedEntries.screen(group, message));
+            group.replica.receive(from, missedEntries.screen(group, message, throttle.isSwamped()));
             if (report != null) {
                 group.onRoomReport(from, (Message.Ack) message, report);
             }
@@ -188,7 +188,8 @@ public final class Groups {
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
         services.condition().update(now, stateBytes, unsavedBytes + largestSnapshot);
         services.memory().divide(stateBytes, services.condition().isDiskLow(), offers, now);
-        trimLogs(Math.min(services.settings().keptLogBytes(), services.memory().spareBytes()));
+        throttle.review(all(), now);
+        KeptLogs.trim(all(), services);
         snapshots.tick();
     }
 
@@ -399,23 +400,5 @@ public final class Groups {
         inOrder.remove(group.id);
         byId.remove(group.id);
         unborn.remove(group.id);
-    }
-
-    /** Backups that are far behind must not exhaust the heap (O3): the longest logs go, and they get snapshots. */
-    void trimLogs(long keptBytes) {
-        long excessBytes = all().stream().mapToLong(Groups::keptLogBytes).sum() - keptBytes;
-        while (excessBytes > 0) {
-            Group longest = Collections.max(all(), Comparator.comparingLong(Groups::keptLogBytes));
-            Log log = longest.replica.log();
-            long before = keptLogBytes(longest);
-            log.trimThrough(log.base().index()
-                    + Math.ceilDiv(longest.appliedIndex() - log.base().index(), 4));
-            excessBytes -= before - keptLogBytes(longest);
-        }
-    }
-
-    private static long keptLogBytes(Group group) {
-        Log log = group.replica.log();
-        return log.bytesAfter(log.base().index()) - log.bytesAfter(group.appliedIndex());
     }
 }

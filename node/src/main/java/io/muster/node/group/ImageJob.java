@@ -40,6 +40,10 @@ abstract class ImageJob {
 
     /** The heap that the job keeps alive beside the state. */
     long keptBytes() {
+        return oldValueBytes();
+    }
+
+    final long oldValueBytes() {
         return drained ? 0 : image().keptBytes();
     }
 

@@ -53,7 +53,16 @@ public final class MemoryBudget {
     }
 
     boolean hasRoomForBulk() {
-        return queuedBytes <= Math.max(settings.queuedBytes(), dataLimit / QUEUES_PER_LIMIT);
+        return queuedBytes <= queueLimit();
+    }
+
+    /** For what the node's backups have yet to apply. Half of it is what a primary may commit at once. */
+    long unappliedLimit() {
+        return 2 * queueLimit();
+    }
+
+    private long queueLimit() {
+        return Math.max(settings.queuedBytes(), dataLimit / QUEUES_PER_LIMIT);
     }
 
     /** Counts a snapshot that has just begun to arrive, until the next {@link #divide}. */

@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Keeps entries out of a backup's log if the others committed them without its offer of room, and they might not fit.
- * Once in the log, they would be applied at every start.
+ * Once in the log, they would be applied at every start. Nor were they paced, so they wait while the node is swamped.
  */
 final class MissedEntries {
     /** By then the entries that were taken have been applied, and count as state. */
@@ -25,13 +25,16 @@ final class MissedEntries {
     }
 
     /** The message as the replica is to receive it. */
-    Message screen(Group group, Message message) {
+    Message screen(Group group, Message message, boolean swamped) {
         if (!(message instanceof Message.Append append) || append.entries().isEmpty()) {
             return message;
         }
         group.offer.wantsSnapshot = false;
         if (append.previous().index() >= append.commit() || !group.hasState()) {
             return message;
+        }
+        if (swamped) {
+            return append.withoutEntries();
         }
         long now = services.clock().now();
         long needed = mostGrowth(group, append.entries());

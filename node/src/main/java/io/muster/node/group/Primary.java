@@ -29,10 +29,12 @@ final class Primary {
     private static final long AUDITED_BYTES_PER_MILLI = 5_000;
 
     /** Smaller runs of calls are taken while bulk has filled the node's log, so that they need not wait behind it. */
-    private static final int BULK_BYTES = 16 << 10;
+    static final int BULK_BYTES = 16 << 10;
 
     final Leader leader;
     final BackupOffers offers = new BackupOffers();
+    final BackupLags lags = new BackupLags();
+    final HeldCalls held = new HeldCalls(this::gather);
 
     private final Services services;
     private final Group group;
@@ -63,7 +65,7 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || !reads.isEmpty();
+        return !gathered.isEmpty() || !reads.isEmpty() || held.bytes() > 0;
     }
 
     /** The bytes of reads are kept, and must not change. */
@@ -74,7 +76,7 @@ final class Primary {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
-            gather(bytes, offset, length);
+            held.add(bytes, offset, length);
         } else {
             sift(kind, busy, envelopes.wrap(bytes, offset, length));
             envelopes.release();
@@ -159,7 +161,7 @@ final class Primary {
                 continue;
             }
             if (!busy) {
-                gather(run.array(), run.start(), run.end() - run.start());
+                held.add(run.array(), run.start(), run.end() - run.start());
             } else if (combined == null) {
                 replies.send(run.origin(), run.tag(), BUSY);
             } else {
@@ -178,12 +180,13 @@ final class Primary {
 
     /** The calls that have been taken and not yet applied. */
     long queuedBytes() {
-        return gathered.bytes() + readBytes + group.replica.log().bytesAfter(group.appliedIndex());
+        return held.bytes() + gathered.bytes() + readBytes + group.replica.log().bytesAfter(group.appliedIndex());
     }
 
     private boolean isOverloaded(int length) {
         long limit = services.settings().queuedBytes();
         return queuedBytes() > limit
+                || !held.hasRoomFor(length)
                 || (length >= BULK_BYTES && !services.memory().hasRoomForBulk())
                 || services.store().unsyncedBytes() > 4 * limit;
     }

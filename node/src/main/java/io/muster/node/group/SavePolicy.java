@@ -15,6 +15,9 @@ final class SavePolicy {
 
     private static final long LULL_MILLIS = 100;
 
+    /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
+    private static final double HURRIED_FULLNESS = 0.8;
+
     private final Services services;
     private final Groups groups;
     private long lastApplied;
@@ -24,15 +27,18 @@ final class SavePolicy {
     private long startAtBytes;
     private double leisure;
     private double fullness;
+    private long snapshotBytes;
+    private long limitBytes;
 
     SavePolicy(Services services, Groups groups) {
         this.services = services;
         this.groups = groups;
+        limitBytes = services.settings().snapshotAfterBytes();
     }
 
     /** Looks at the log and the groups again. Call it on a timer, and before {@link #next}. */
     void review() {
-        long snapshotBytes = 0;
+        snapshotBytes = 0;
         long applied = 0;
         boolean anyDue = false;
         for (Group group : groups.all()) {
@@ -47,24 +53,37 @@ final class SavePolicy {
         }
         long usualLimit = services.settings().snapshotAfterBytes();
         tidy = now - changedAt >= QUIET_MILLIS || services.condition().isDiskLow();
-        long limit = tidy ? Math.max(usualLimit / 64, snapshotBytes / 2) : Math.max(usualLimit, 2 * snapshotBytes);
+        limitBytes = Math.max(usualLimit, 2 * snapshotBytes);
         if (services.condition().isDiskLow()) {
             // Calls that add no data are still logged, and only the reserve is left for them.
-            limit = Math.min(limit, services.settings().diskReserveBytes() / 4);
+            limitBytes = Math.min(limitBytes, services.settings().diskReserveBytes() / 2);
         }
+        long limit = tidy ? Math.min(limitBytes / 2, Math.max(usualLimit / 64, snapshotBytes / 2)) : limitBytes;
         startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
         boolean lull = now - changedAt >= LULL_MILLIS;
         fullness = lull ? 0 : (double) services.store().logBytes() / Math.max(1, limit);
-        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness, 0, 1);
+        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness / HURRIED_FULLNESS, 0, 1);
     }
 
-    /** How little hurry there is: 1 while the log is under half its limit, and 0 at the limit or if nobody is writing. */
+    /** How little hurry there is: 1 while the log is short, and 0 near its limit or if nobody is writing. */
     double leisure() {
         return leisure;
     }
 
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
+    boolean isLogFull() {
+        return services.store().logBytes() >= limitBytes;
+    }
+
     /** Whether the log is growing past so many times its limit, and cannot be freed until this group is saved. */
-    boolean isOverdue(Group group, int limits) {
+    boolean isOverdue(Group group, double limits) {
         return fullness >= limits
                 && (isDue(group) || Arrays.binarySearch(services.store().groupsPinningLog(), group.id) >= 0);
     }

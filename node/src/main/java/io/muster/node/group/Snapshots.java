@@ -38,14 +38,15 @@ final class Snapshots {
     /** A peer that is about to apply a split has no need of its child's snapshot, so a request has to be repeated. */
     private static final long REPEAT_WITHIN_MILLIS = 1000;
 
-    /** What the jobs get of each turn while their images keep too much memory. */
+    /** What the jobs get of each turn while their images keep too much memory, or calls wait for them. */
     private static final long PRESSED_NANOS = 5_000_000;
 
     private static final int PRESSED_STEPS = 256;
 
+    final SavePolicy policy;
+
     private final Services services;
     private final Groups groups;
-    private final SavePolicy policy;
     /** A group has one job at most, besides an upload that has closed its image. */
     private final List<ImageJob> jobs = new ArrayList<>();
 
@@ -58,6 +59,8 @@ final class Snapshots {
     private long nextPlanAt;
     private long restUntilNanos;
     private int nextJob;
+    private long advancingUntil;
+    private long oldValueBytes;
 
     /** Whether the open images keep so much memory that they go before calls. */
     private boolean pressed;
@@ -74,7 +77,13 @@ final class Snapshots {
     void requestTransfer(int id, int node) {
         Group group = Objects.requireNonNull(groups.find(id));
         Request request = new Request(id, node);
-        if (!group.hasState() || requestedAt.put(request, services.clock().now()) == null) {
+        long now = services.clock().now();
+        Primary primary = group.primary();
+        if (primary == null || !group.hasState() || requestedAt.put(request, now) == null) {
+            return;
+        }
+        BackupLag lag = primary.lags.of(node, now);
+        if (lag.isInstalling(now)) {
             return;
         }
         Upload underWay = uploadOf(group);
@@ -82,12 +91,12 @@ final class Snapshots {
             return;
         }
         cancel(underWay);
-        if (jobOf(group) instanceof ImageJob.Save && policy.leisure() == 0) {
-            wantedAt.put(id, services.clock().now()); // The log must be freed, and the save is at full speed.
+        if (jobOf(group) instanceof ImageJob.Save && policy.leisure() < 1) {
+            wantedAt.put(id, now); // The log must be freed first, so the save goes to full speed.
         } else if (givesWayToUpload(group)
                 && uploads().stream().filter(upload -> !upload.isStuck()).count() < MAX_UPLOADS) {
             wantedAt.remove(id);
-            start(group, () -> new Upload(group, node, services));
+            start(group, () -> new Upload(group, node, lag, services));
         }
     }
 
@@ -164,6 +173,20 @@ final class Snapshots {
                 : downloads.stream().mapToLong(Download::growthBytes).sum();
     }
 
+    /** Whether saves, or the uploads that they wait for, are getting on. */
+    boolean isAdvancing() {
+        return services.clock().now() < advancingUntil;
+    }
+
+    /** What the open images keep of values that have changed since. */
+    long oldValueBytes() {
+        return oldValueBytes;
+    }
+
+    long oldValueLimit() {
+        return Math.max(services.memory().spareBytes(), LEAST_KEPT_BYTES / 2);
+    }
+
     void tick() {
         long now = services.clock().now();
         if (now >= nextPlanAt) {
@@ -187,7 +210,7 @@ final class Snapshots {
         if (jobs.removeIf(ImageJob::isOver)) {
             planSave();
         }
-        if (pressed) {
+        if (pressed || groups.throttle.waitsForImages()) {
             return hurry();
         }
         long start = services.clock().nanos();
@@ -198,7 +221,7 @@ final class Snapshots {
         double leisure = isAnyJobAwaited() ? 0 : policy.leisure();
         long end = start;
         if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
-            job.step();
+            step(job);
             end = services.clock().nanos();
             long factor = REST_FACTOR + (long) (leisure * LEISURELY_REST_FACTOR);
             restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
@@ -213,9 +236,16 @@ final class Snapshots {
             if (job == null) {
                 return false;
             }
-            job.step();
+            step(job);
         }
         return true;
+    }
+
+    private void step(ImageJob job) {
+        job.step();
+        if (!(job instanceof ImageJob.Digest)) {
+            advancingUntil = services.clock().now() + Upload.STALL_MILLIS;
+        }
     }
 
     /** An image keeps the old values of what calls change before it is written. Giving one up is the last resort. */
@@ -223,6 +253,10 @@ final class Snapshots {
         long spare = services.memory().spareBytes();
         long kept = jobs.stream().mapToLong(ImageJob::keptBytes).sum();
         pressed = kept > spare / 2;
+        oldValueBytes = jobs.stream()
+                .filter(job -> !(job instanceof ImageJob.Digest) && !(job instanceof Upload upload && upload.isStuck()))
+                .mapToLong(ImageJob::oldValueBytes)
+                .sum();
         if (kept > Math.max(2 * spare, LEAST_KEPT_BYTES)) {
             ImageJob costliest = Collections.max(jobs, Comparator.comparingLong(ImageJob::keptBytes));
             LOG.warn(
@@ -238,7 +272,7 @@ final class Snapshots {
                 return true;
             }
         }
-        return false;
+        return !wantedAt.isEmpty();
     }
 
     private @Nullable ImageJob nextReadyJob() {
@@ -262,12 +296,15 @@ final class Snapshots {
 
     /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
     private void makeWayForSave(Upload upload) {
+        if (groups.throttle.waitsForImages()) {
+            upload.hurry();
+        }
         upload.readAhead(
-                policy.isOverdue(upload.group, 1)
+                policy.isOverdue(upload.group, 0.5)
                         ? services.memory().spareBytes()
                                 / Math.max(MAX_UPLOADS, uploads().size())
                         : 0);
-        if (upload.waitsForPeer() && policy.isOverdue(upload.group, 2)) {
+        if (upload.waitsForPeer() && policy.isOverdue(upload.group, upload.isStuck() ? 1 : 2)) {
             cancel(upload);
         }
     }

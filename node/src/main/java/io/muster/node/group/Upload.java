@@ -27,6 +27,7 @@ final class Upload extends ImageJob {
     final long transfer;
 
     private final Services services;
+    private final BackupLag lag;
     private final long startedAt;
     private final long stateBytes;
     private final Queue<byte[]> unsent = new ArrayDeque<>();
@@ -41,14 +42,18 @@ final class Upload extends ImageJob {
     private long sentBytes;
     private long sent;
     private long taken;
+    private boolean ended;
+    private boolean hurried;
 
-    Upload(Group group, int node, Services services) {
+    Upload(Group group, int node, BackupLag lag, Services services) {
         super(group);
         this.node = node;
         this.services = services;
         transfer = services.random().nextLong();
         startedAt = heardAt = advancedAt = services.clock().now();
         stateBytes = group.stateBytes();
+        this.lag = lag;
+        lag.onSnapshotBegun(header.position().index(), stateBytes);
     }
 
     /** A peer that wants no more says that it has taken everything. */
@@ -57,6 +62,7 @@ final class Upload extends ImageJob {
         if (chunks > taken) {
             taken = chunks;
             advancedAt = heardAt;
+            lag.onSnapshotAdvanced(ended && taken >= sent, heardAt);
         }
         while (untakenStarts.size() > Math.max(0, sent - taken)) {
             untakenStarts.dequeueLong();
@@ -76,6 +82,11 @@ final class Upload extends ImageJob {
     /** Lets up to this much of the image wait in memory for the peer, so that the image is closed sooner. */
     void readAhead(long bytes) {
         readAheadBytes = bytes;
+    }
+
+    /** Callers are waiting for it, so there is no point in leaving the link to them. */
+    void hurry() {
+        hurried = true;
     }
 
     /** Whether the image stays open until the peer takes more. */
@@ -114,7 +125,7 @@ final class Upload extends ImageJob {
     private boolean maySend() {
         return sent - taken < WINDOW_CHUNKS
                 && (untakenStarts.isEmpty() || sentBytes - untakenStarts.firstLong() < WINDOW_BYTES)
-                && sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI;
+                && (hurried || sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI);
     }
 
     private void sendWhatFits() {
@@ -142,6 +153,7 @@ final class Upload extends ImageJob {
         untakenStarts.enqueue(sentBytes);
         sentBytes += chunk.length;
         if (chunk.length == 0) {
+            ended = true;
             long millis = services.clock().now() - startedAt;
             LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
         }

@@ -186,7 +186,7 @@ class IdentityIT extends LocalClusterFixture {
     private static void initAsVersion010(Path data, String address) throws Exception {
         BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
         try (FileDisk disk = new FileDisk(data)) {
-            StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, Assertions::fail);
+            StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, Assertions::fail);
             Store store = new LogStore(disk, StoreSettings.defaults(), threads, new SplittableRandom());
             store.load();
             new Seat(0, ClusterMap.genesis("forest", List.of(Member.of(0, address, "", "", "", "")))).found(store);

@@ -222,7 +222,8 @@ public final class Machine {
         SimulatedProcess life = new SimulatedProcess(world, this + "." + ++lives, drift);
         process = life;
         Executor writer = drive.writerFor(life);
-        StoreThreads threads = new StoreThreads(writer, writer, task -> onNodeThread(life, task), this::diskFailed);
+        StoreThreads threads =
+                new StoreThreads(writer, writer, writer, task -> onNodeThread(life, task), this::diskFailed);
         Store store = new LogStore(drive.disk(), cluster.setup().store, threads, dice.split());
         try {
             boot(life, new WatchedStore(store, this, audit, life));
