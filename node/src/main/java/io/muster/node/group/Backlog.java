@@ -8,16 +8,24 @@ final class Backlog {
     /** A pace, like every pace here, is in bytes of log for each millisecond. */
     static final long ANY_PACE = Long.MAX_VALUE;
 
+    /** Even a backlog at its limit lets as much again through in this time, so that calls are slow and do not fail. */
+    private static final long TRICKLE_MILLIS = 500_000;
+
     private long lastBytes;
     private long relievedAt;
+    private long lastWaitMillis;
 
-    /** Work that has taken longer than was expected is taken to need as long again. */
+    /** Work that takes longer than was expected, or did the last time, is taken to need as long again. */
     long pace(long bytes, long limit, long expectedMillis, long now) {
         boolean roomy = bytes <= limit / 2;
+        if (bytes < lastBytes) {
+            lastWaitMillis = now - relievedAt;
+        }
         if (roomy || bytes < lastBytes) {
             relievedAt = now;
         }
         lastBytes = bytes;
-        return roomy ? ANY_PACE : Math.max(0, limit - bytes) / Math.max(expectedMillis, now - relievedAt);
+        long millis = Math.max(expectedMillis, Math.max(now - relievedAt, lastWaitMillis / 2));
+        return roomy ? ANY_PACE : Math.max((limit - bytes) / millis, limit / TRICKLE_MILLIS);
     }
 }

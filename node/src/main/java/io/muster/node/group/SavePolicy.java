@@ -1,5 +1,7 @@
 package io.muster.node.group;
 
+import io.muster.replication.Log;
+import io.muster.replication.Replica;
 import io.muster.storage.Store;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -16,7 +18,7 @@ final class SavePolicy {
     private static final long LULL_MILLIS = 100;
 
     /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
-    private static final double HURRIED_FULLNESS = 0.8;
+    private static final double HURRIED_FULLNESS = 0.75;
 
     private final Services services;
     private final Groups groups;
@@ -78,10 +80,6 @@ final class SavePolicy {
         return snapshotBytes;
     }
 
-    boolean isLogFull() {
-        return services.store().logBytes() >= limitBytes;
-    }
-
     /** Whether the log is growing past so many times its limit, and cannot be freed until this group is saved. */
     boolean isOverdue(Group group, double limits) {
         return fullness >= limits
@@ -106,11 +104,28 @@ final class SavePolicy {
         }
         for (int id : store.groupsPinningLog()) { // A quiet group must not hold the shared log for ever (D8).
             Group group = groups.find(id);
-            if (group != null && group.appliedIndex() > group.savedIndex() && canSave(group, isFree)) {
-                return group;
+            if (group != null && canSave(group, isFree)) {
+                if (group.appliedIndex() > group.savedIndex()) {
+                    return group;
+                }
+                moveEntriesIfStuck(group);
             }
         }
         return null;
+    }
+
+    /** No snapshot can cover entries that are not committed, so those of a group with no primary are written again. */
+    private void moveEntriesIfStuck(Group group) {
+        Log log = group.replica.log();
+        long logBytes = services.store().logBytes();
+        if (group.replica.leaderId() == Replica.NOBODY
+                && logBytes > limitBytes / 2
+                && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
+            for (long index = group.savedIndex() + 1; index <= log.lastIndex(); index++) {
+                group.host.append(index, log.entryAt(index));
+            }
+            services.store().rollLog();
+        }
     }
 
     /** Whatever the log's size: a split's child has no snapshot of its own, and one that has shrunk wastes the disk. */

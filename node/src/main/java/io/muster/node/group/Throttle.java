@@ -2,6 +2,7 @@ package io.muster.node.group;
 
 import static io.muster.node.group.Backlog.ANY_PACE;
 
+import io.muster.protocol.Limits;
 import java.util.Collection;
 
 /**
@@ -10,8 +11,11 @@ import java.util.Collection;
  * only while it is being worked off, so a disk or a peer that hangs holds nobody back.
  */
 final class Throttle {
-    /** Whatever is behind, a group takes this much, so that its callers are slowed and do not time out. */
-    private static final long SLOWEST_PACE = 500;
+    /** A group always takes enough for a few hundred small calls a second. */
+    private static final long SLOWEST_PACE = 32;
+
+    /** A shorter log is not worth slowing anybody for, and one call could fill it. */
+    private static final long LEAST_LOG_LIMIT_BYTES = Limits.MAX_FRAME_BYTES;
 
     /** The least time over which room is spread. It covers the news of a pace reaching the primaries. */
     private static final long SHORTEST_MILLIS = 250;
@@ -76,7 +80,8 @@ final class Throttle {
         long pace = Math.min(savesPace, unapplied.pace(unappliedBytes, unappliedLimit, SHORTEST_MILLIS, now));
         // The same limit for every group, and such that together they keep to the pace.
         offeredPace = pace == ANY_PACE || use == 0 ? pace : (long) (pace * (heaviestUse / use));
-        swamped = unappliedBytes >= unappliedLimit || (savesPace == 0 && snapshots.policy.isLogFull());
+        swamped = unappliedBytes >= unappliedLimit
+                || (savesPace != ANY_PACE && services.store().logBytes() >= logLimit());
         waitsForImages = paceRefills(groups, now) | isBinding(savesPace, use);
     }
 
@@ -84,13 +89,17 @@ final class Throttle {
         SavePolicy policy = snapshots.policy;
         boolean advancing = snapshots.isAdvancing() && !services.condition().isDiskStalled();
         long millis = SHORTEST_MILLIS + policy.snapshotBytes() / SAVED_BYTES_PER_MILLI;
-        long logLimit = policy.limitBytes() - policy.limitBytes() / 16; // Calls under way come on top.
         long keptBytes = snapshots.oldValueBytes() / KEPT_PER_LOGGED_BYTE;
         long keptLimit = snapshots.oldValueLimit() / KEPT_PER_LOGGED_BYTE;
         long pace = Math.min(
-                log.pace(services.store().logBytes(), logLimit, millis, now),
+                log.pace(services.store().logBytes(), logLimit(), millis, now),
                 images.pace(keptBytes, keptLimit, millis, now));
         return advancing ? pace : ANY_PACE;
+    }
+
+    /** The calls that are under way come on top of it. */
+    private long logLimit() {
+        return Math.max(snapshots.policy.limitBytes(), LEAST_LOG_LIMIT_BYTES) / 8 * 7;
     }
 
     /** Sets each primary's pace, and returns whether any is slowed for a snapshot that it is sending. */
@@ -119,6 +128,6 @@ final class Throttle {
     }
 
     private static boolean isBinding(long pace, double use) {
-        return use > 0.75 * Math.max(pace, SLOWEST_PACE);
+        return use > 0.75 * pace;
     }
 }

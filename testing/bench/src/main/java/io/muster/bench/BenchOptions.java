@@ -148,7 +148,9 @@ public final class BenchOptions {
     @Option(names = "--keep", description = "Keeps the namespace instead of dropping it.")
     private boolean keep;
 
-    @Option(names = "--progress", description = "Prints each second's rate and worst latency on stderr.")
+    @Option(
+            names = "--progress",
+            description = "Prints each second's rate and worst latency, and each round's time, on stderr.")
     private boolean progress;
 
     /** Throws {@link IllegalArgumentException} with the first thing that is wrong. */

@@ -2,6 +2,7 @@ package io.muster.tools;
 
 import io.muster.cli.MusterCommand;
 import io.muster.cli.faults.FaultsCommand;
+import io.muster.cli.faults.SoakCommand;
 import java.util.List;
 
 /** The {@code muster} command with the subcommands that test and measure it. The launcher picks this for them. */
@@ -9,6 +10,7 @@ public final class ToolsCommand {
     private ToolsCommand() {}
 
     public static void main(String[] arguments) {
-        MusterCommand.run(List.of(BenchCommand.class, SimulateCommand.class, FaultsCommand.class), arguments);
+        MusterCommand.run(
+                List.of(BenchCommand.class, SimulateCommand.class, FaultsCommand.class, SoakCommand.class), arguments);
     }
 }

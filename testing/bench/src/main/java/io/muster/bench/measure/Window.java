@@ -67,6 +67,12 @@ public final class Window {
         }
     }
 
+    public void showRound(long number, long nanos) {
+        if (showProgress) {
+            log.println("round " + number + ": " + nanos / 1_000_000 + " ms");
+        }
+    }
+
     private void pass(String label, double seconds) throws InterruptedException {
         long began = System.nanoTime();
         long length = (long) (seconds * SECOND_NANOS);

@@ -67,6 +67,7 @@ final class Lockstep {
                 begun = new Round(number + 1);
                 if (number > 0 && run.window().isWarm() && pastLast() <= 0) {
                     roundMicros.recordValue((begun.beganNanos - beganNanos) / 1000);
+                    run.window().showRound(number, begun.beganNanos - beganNanos);
                 }
                 next = begun;
             }

@@ -102,6 +102,11 @@ public final class Setup {
         return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
     }
 
+    public Setup segmentBytes(long bytes) {
+        store = store.withSegmentBytes(bytes);
+        return this;
+    }
+
     public Setup junctions(JunctionSettings settings) {
         junctions = settings;
         return forgetAfterMillis(node.forgetAfterMillis());

@@ -116,6 +116,17 @@ final class Machine {
         return firstNumberOf("VmHWM") >> 10;
     }
 
+    /** Stops the node for a full collection. */
+    long liveHeapMib() throws IOException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        String histogram = Programs.run(List.of(jcmd, "" + process().pid(), "GC.class_histogram"))
+                .output();
+        if (!histogram.contains("\nTotal ")) {
+            throw new IOException("could not count the heap of " + this + ": " + histogram);
+        }
+        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)) >> 20;
+    }
+
     /** Confines the process to the first core that it may use. */
     void slowDown() throws IOException {
         Programs.Outcome outcome = Programs.run(List.of(

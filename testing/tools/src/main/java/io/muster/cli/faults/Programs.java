@@ -2,8 +2,8 @@ package io.muster.cli.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.cli.MusterCommand;
 import io.muster.cli.ThisProgram;
+import io.muster.tools.ToolsCommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,7 +19,7 @@ final class Programs {
 
     /** The command line that runs {@code muster} in a new JVM. */
     static List<String> muster(List<String> jvmFlags, List<String> arguments) {
-        return java(jvmFlags, MusterCommand.class, arguments);
+        return java(jvmFlags, ToolsCommand.class, arguments);
     }
 
     static List<String> java(List<String> jvmFlags, Class<?> main, List<String> arguments) {

@@ -128,7 +128,7 @@ final class Rig {
         return begin(Programs.BRIEF_JVM, arguments);
     }
 
-    private Process begin(List<String> jvm, String... arguments) throws IOException {
+    Process begin(List<String> jvm, String... arguments) throws IOException {
         List<String> all = new ArrayList<>(List.of(arguments));
         all.add("--cluster=" + String.join(",", addresses()));
         log("muster " + String.join(" ", arguments));

@@ -10,6 +10,7 @@ import java.util.Set;
 /** Every scenario: its cluster, about how many cores it keeps busy, and its script. The longest come first. */
 @SuppressWarnings("ImmutableEnumChecker") // Scripts have no state.
 enum Scenario {
+    SOAK(THREE_NODES, 8, Soak::playBriefly),
     BACKUPS_AGREE(THREE_PROXIED, 3, FastPaths::backupsAgree),
     GROW_AND_SHRINK(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, false)),
     GROW_AND_SHRINK_WITH_KILLS(THREE_NODES, 10, trial -> MembershipChanges.growAndShrink(trial, true)),
@@ -56,7 +57,7 @@ enum Scenario {
     private final Script script;
 
     @FunctionalInterface
-    private interface Script {
+    interface Script {
         void play(Trial trial) throws Exception;
     }
 
@@ -69,7 +70,15 @@ enum Scenario {
     /** One of each family of faults. */
     static Set<Scenario> shortForm() {
         return EnumSet.of(
-                BARRIER_LAST_ARRIVAL, OLD_DISK, PAUSE, WORKERS, CUT_OFF_PRIMARY, LOST_REPLIES, FOLDS_AND_CHAINS, FILL);
+                BARRIER_LAST_ARRIVAL,
+                OLD_DISK,
+                PAUSE,
+                WORKERS,
+                CUT_OFF_PRIMARY,
+                LOST_REPLIES,
+                FOLDS_AND_CHAINS,
+                FILL,
+                SOAK);
     }
 
     String label() {

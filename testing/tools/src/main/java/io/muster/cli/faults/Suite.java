@@ -81,12 +81,18 @@ final class Suite {
     }
 
     private Report runHere(Scenario scenario) throws IOException, InterruptedException {
-        Path folder = Files.createTempDirectory("muster-" + scenario + "-").toRealPath();
+        return runHere(scenario.label(), scenario.hardware(), scenario.name().hashCode(), scenario::play);
+    }
+
+    /** The salt gives each script draws of its own from the suite's seed. */
+    Report runHere(String label, Hardware hardware, int salt, Scenario.Script script)
+            throws IOException, InterruptedException {
+        Path folder = Files.createTempDirectory("muster-" + label + "-").toRealPath();
         Report report;
         try (PrintWriter events =
                 new PrintWriter(Files.newOutputStream(folder.resolve("events")), true, StandardCharsets.UTF_8)) {
             Rig rig = new Rig(
-                    scenario.hardware(),
+                    hardware,
                     size.jvmFlags(),
                     folder,
                     takePorts(),
@@ -94,9 +100,9 @@ final class Suite {
             Runtime.getRuntime().addShutdownHook(new Thread(rig::dismantle));
             try {
                 rig.found();
-                report = new Trial(rig, size, new Dice(seed ^ scenario.name().hashCode())).run(scenario);
+                report = new Trial(rig, size, new Dice(seed ^ salt)).run(label, script);
             } catch (Skipped e) {
-                report = Report.skipped(scenario.label(), String.valueOf(e.getMessage()));
+                report = Report.skipped(label, String.valueOf(e.getMessage()));
             } finally {
                 rig.dismantle();
             }
@@ -105,7 +111,7 @@ final class Suite {
             PathUtils.deleteDirectory(folder);
         } else {
             Files.writeString(folder.resolve("report"), report.toText() + "\n");
-            System.err.println("The logs of " + scenario + " are in " + folder);
+            System.err.println("The logs of " + label + " are in " + folder);
         }
         return report;
     }

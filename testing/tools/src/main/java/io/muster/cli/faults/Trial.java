@@ -61,10 +61,10 @@ final class Trial {
         recorder = new Recorder(() -> rig.client().namespace(namespace));
     }
 
-    Report run(Scenario scenario) throws InterruptedException {
+    Report run(String label, Scenario.Script script) throws InterruptedException {
         try (recorder) {
             awaitHealthy();
-            scenario.play(this);
+            script.play(this);
             finishLoads();
             awaitHealthy();
             Loads.sweep(recorder);
@@ -90,7 +90,7 @@ final class Trial {
                         .toList());
         List<Finding> checks = new ArrayList<>(Rule.judgeAll(record));
         checks.addAll(findings.values());
-        return Report.of(scenario.label(), seconds, record, figures, checks);
+        return Report.of(label, seconds, record, figures, checks);
     }
 
     private void expectEqualDigests(ClusterView view) {
