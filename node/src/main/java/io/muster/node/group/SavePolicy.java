@@ -16,6 +16,7 @@ final class SavePolicy {
     private static final long QUIET_MILLIS = 3000;
 
     private static final long LULL_MILLIS = 100;
+    private static final long MOVE_EVERY_MILLIS = 250;
 
     /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
     private static final double HURRIED_FULLNESS = 0.75;
@@ -25,6 +26,7 @@ final class SavePolicy {
     private long lastApplied;
     private long changedAt;
     private long rolledAt;
+    private long movedAt;
     private boolean tidy;
     private long startAtBytes;
     private double leisure;
@@ -102,13 +104,16 @@ final class SavePolicy {
             rolledAt = now;
             store.rollLog();
         }
+        boolean mayMove = store.logBytes() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
         for (int id : store.groupsPinningLog()) { // A quiet group must not hold the shared log for ever (D8).
             Group group = groups.find(id);
             if (group != null && canSave(group, isFree)) {
                 if (group.appliedIndex() > group.savedIndex()) {
                     return group;
                 }
-                moveEntriesIfStuck(group);
+                if (mayMove) {
+                    moveEntriesIfStuck(group);
+                }
             }
         }
         return null;
@@ -118,13 +123,11 @@ final class SavePolicy {
     private void moveEntriesIfStuck(Group group) {
         Log log = group.replica.log();
         long logBytes = services.store().logBytes();
-        if (group.replica.leaderId() == Replica.NOBODY
-                && logBytes > limitBytes / 2
-                && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
+        if (group.replica.leaderId() == Replica.NOBODY && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
             for (long index = group.savedIndex() + 1; index <= log.lastIndex(); index++) {
                 group.host.append(index, log.entryAt(index));
             }
-            services.store().rollLog();
+            movedAt = services.clock().now();
         }
     }
 

@@ -78,11 +78,11 @@ final class Snapshots {
         Group group = Objects.requireNonNull(groups.find(id));
         Request request = new Request(id, node);
         long now = services.clock().now();
-        Primary primary = group.primary();
-        if (primary == null || !group.hasState() || requestedAt.put(request, now) == null) {
+        if (!group.hasState() || requestedAt.put(request, now) == null) {
             return;
         }
-        BackupLag lag = primary.lags.of(node, now);
+        // A group with no primary logs nothing, so there is no lag to follow.
+        BackupLag lag = group.primary() instanceof Primary primary ? primary.lags.of(node, now) : new BackupLag(now);
         if (lag.isInstalling(now)) {
             return;
         }
