@@ -62,6 +62,11 @@ final class BackupLag {
         advancingUntil = now + Upload.STALL_MILLIS + (sent ? snapshotBytes / INSTALLED_BYTES_PER_MILLI : 0);
     }
 
+    /** It has most likely died, so nobody is to wait for it until it advances again. */
+    void onLinkClosed() {
+        advancingUntil = offeredUntil = 0;
+    }
+
     /** Whether another snapshot would be premature. */
     boolean isInstalling(long now) {
         return snapshotIndex != NONE && snapshotSent && isAdvancing(now);
@@ -78,7 +83,7 @@ final class BackupLag {
         index = needed < base ? NONE : needed;
         bytes = index == NONE ? 0 : Math.max(0, log.bytesAfter(index) - log.bytesAfter(commit));
         long takenBytes = 0;
-        if (index > before && index == matched) {
+        if (index > before && index == matched && now < offeredUntil) {
             advancingUntil = now + Upload.STALL_MILLIS;
             takenBytes = before == NONE ? 0 : log.bytesAfter(before) - log.bytesAfter(index);
         }

@@ -25,6 +25,10 @@ final class BackupLags {
         return backups.getLast().lag;
     }
 
+    void onLinkClosed(int node) {
+        backups.stream().filter(backup -> backup.node == node).forEach(backup -> backup.lag.onLinkClosed());
+    }
+
     void review(Replica replica, Leader leader, long now) {
         backups.removeIf(backup -> !replica.log().membership().has(backup.node));
         pace = Backlog.ANY_PACE;

@@ -163,6 +163,9 @@ public final class Groups {
     public void onLinkClosed(int node) {
         for (Group group : all()) {
             group.replica.onLinkClosed(node);
+            if (group.primary() instanceof Primary primary) {
+                primary.lags.onLinkClosed(node);
+            }
             activate(group);
         }
     }

@@ -2,7 +2,6 @@ package io.muster.node.group;
 
 import static io.muster.node.group.Backlog.ANY_PACE;
 
-import io.muster.protocol.Limits;
 import java.util.Collection;
 
 /**
@@ -15,7 +14,7 @@ final class Throttle {
     private static final long SLOWEST_PACE = 32;
 
     /** A shorter log is not worth slowing anybody for, and one call could fill it. */
-    private static final long LEAST_LOG_LIMIT_BYTES = Limits.MAX_FRAME_BYTES;
+    private static final long LEAST_LOG_LIMIT_BYTES = 16 << 20;
 
     /** The least time over which room is spread. It covers the news of a pace reaching the primaries. */
     private static final long SHORTEST_MILLIS = 250;
