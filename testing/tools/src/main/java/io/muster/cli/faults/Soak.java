@@ -1,5 +1,6 @@
 package io.muster.cli.faults;
 
+import io.muster.cli.ClusterView;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -68,8 +69,13 @@ record Soak(int periods, Duration period, int wipeEvery, List<String> bench, Lis
         Thread.sleep(period.dividedBy(DOWN_ONE_IN));
         long started = trial.recorder.now();
         victim.start();
-        trial.awaitView(STEADY, "every refill finishes", view -> view.health().isHealthy());
+        trial.awaitView(STEADY, "every refill finishes", Soak::hasEveryReplica);
         return trial.millisSince(started);
+    }
+
+    /** The node may have yet to take its primaries back. */
+    private static boolean hasEveryReplica(ClusterView view) {
+        return view.health().problems().stream().allMatch(problem -> problem.endsWith("the preferred primary"));
     }
 
     private static void judge(Trial trial, List<SoakPeriod> rows) {
