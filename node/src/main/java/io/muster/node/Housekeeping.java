@@ -44,6 +44,11 @@ record Housekeeping(
     }
 
     @Override
+    public long firstEpoch() {
+        return epochs.firstEpoch();
+    }
+
+    @Override
     public List<ReplicaReport> replicas() {
         return groups.reports();
     }

@@ -93,7 +93,7 @@ record Inbound(
                     housekeeper.receive(peer, message);
                 }
             }
-            case HANDSHAKE -> epochs.onHandshake(origin, in);
+            case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
             case VIA -> {
                 Passage passage = Passage.read(in);

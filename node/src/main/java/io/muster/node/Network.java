@@ -26,6 +26,9 @@ public interface Network {
     /** Makes this node known at the addresses that the operator gave it, so that any member there gets in touch. */
     default void knockAtSeeds() {}
 
+    /** The same at an address that a member has left. A node that is being founded there is left alone. */
+    default void knockAtFormer(String address) {}
+
     /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
     void reset(int peer);
 }

@@ -247,12 +247,11 @@ public final class ClusterHealth {
         awaited.addAll(absentMajority(group));
         replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
         List<Integer> waitingFor = List.copyOf(awaited);
-        List<Integer> lost = voters.stream()
-                .filter(voter -> answers.containsKey(voter)
-                        && (!replicas.containsKey(voter) || replicas.get(voter).lost()))
-                .toList();
-        List<Integer> absent =
-                voters.stream().filter(voter -> !answers.containsKey(voter)).toList();
+        List<Integer> lost = lostAmong(voters, replicas);
+        List<Integer> absent = absentAmong(voters);
+        // Recovery also waits for a voter whose removal has not been committed.
+        List<Integer> witnesses =
+                Stream.concat(voters.stream(), waitingFor.stream()).distinct().toList();
         List<Integer> unproven = voters.stream()
                 .filter(voter -> Optional.ofNullable(replicas.get(voter))
                         .filter(replica -> replica.recovering() && !replica.lost())
@@ -280,14 +279,33 @@ public final class ClusterHealth {
                     + addresses(disksToTrust)
                     + " runs on its latest folder. If that is no copy, and was not left behind in a move, run `muster trust-disk "
                     + addresses(disksToTrust) + "`, which loses nothing.";
-        } else if (missing > 0 && !unproven.isEmpty()) {
+        } else if (!unproven.isEmpty()
+                && (!absentAmong(witnesses).isEmpty()
+                        || !lostAmong(witnesses, replicas).isEmpty())) {
             disksToTrust = unproven;
-            advice = adviceOnUnprovenDisks(unproven, absent, lost);
+            advice = adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
+        } else if (voters.size() == 1 && !unproven.isEmpty()) {
+            disksToTrust = unproven;
+            advice = addresses(unproven)
+                    + " has the only replica, and does not use a folder that was copied or moved until"
+                    + " it is known to be the latest. If it is, and no node has joined since it was copied, run `muster"
+                    + " trust-disk " + addresses(unproven) + "`. Otherwise start the other nodes.";
         } else {
             advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
                     + " and the network between them.";
         }
         return new StuckGroup(group, waitingFor, disksToTrust, advice);
+    }
+
+    private List<Integer> absentAmong(List<Integer> nodes) {
+        return nodes.stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    private List<Integer> lostAmong(List<Integer> nodes, Map<Integer, ReplicaReport> replicas) {
+        return nodes.stream()
+                .filter(node -> answers.containsKey(node)
+                        && (!replicas.containsKey(node) || replicas.get(node).lost()))
+                .toList();
     }
 
     private String adviceOnUnprovenDisks(List<Integer> unproven, List<Integer> absent, List<Integer> lost) {
@@ -299,7 +317,8 @@ public final class ClusterHealth {
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"
                         : addresses(absent) + ". Start that node if you can. Otherwise, if")
-                + " no folder was put back from a copy, run " + commands + ", which loses nothing.";
+                + " no folder was put back from a copy, run " + commands + ", which loses nothing. If one was, "
+                + SALVAGE + ".";
     }
 
     private String whereToFindACopy(int group) {
@@ -314,9 +333,7 @@ public final class ClusterHealth {
 
     private List<Integer> absentMajority(int group) {
         Group planned = map.groupOwning(group);
-        List<Integer> absent = planned.nodes().stream()
-                .filter(node -> !answers.containsKey(node))
-                .toList();
+        List<Integer> absent = absentAmong(planned.nodes());
         return 2 * absent.size() > planned.target().size() ? absent : List.of();
     }
 

@@ -150,6 +150,22 @@ class ClusterHealthTest {
                         "`muster trust-disk 0` and `muster trust-disk host-2:7400`");
     }
 
+    @Test
+    void aVoterWhoseRemovalIsNotCommittedStillCountsAsAMissingWitness() {
+        ClusterHealth health = ClusterHealth.of(
+                map,
+                Map.of(
+                        0,
+                        recovering(List.of(3), false),
+                        1,
+                        recovering(List.of(3), false),
+                        2,
+                        recovering(List.of(3), false)));
+
+        assertThat(health.whyNotTrustDisk(0)).isNull();
+        assertThat(health.absentWitnesses()).containsExactly(3);
+    }
+
     private List<ReplicaReport> serving() {
         return map.groups().stream()
                 .map(group -> report(group, group.preferredPrimary(), List.of(), false))

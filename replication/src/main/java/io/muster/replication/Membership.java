@@ -52,7 +52,7 @@ public record Membership(
     }
 
     /** Whether the other voters could not make a majority without one of these many. */
-    boolean isInEveryQuorum(long count) {
+    public boolean isInEveryQuorum(long count) {
         return voters.size() - count < majority();
     }
 

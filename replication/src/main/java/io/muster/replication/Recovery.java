@@ -200,7 +200,12 @@ final class Recovery {
     private boolean hasEnoughWitnesses() {
         return committed.version() > 0
                 && silentWitnesses().isEmpty()
-                && memberships().allMatch(excused() == null ? this::coversItsLosses : this::hasIntactQuorum);
+                && memberships().allMatch(excused() == null ? this::coversItsLosses : this::hasIntactQuorum)
+                && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
+    }
+
+    private boolean isAnyTrusted() {
+        return memberships().anyMatch(membership -> count(membership, Standing.TRUSTED) > 0);
     }
 
     private boolean coversItsLosses(Membership membership) {
@@ -232,9 +237,12 @@ final class Recovery {
                 .toList();
     }
 
-    /** The operator's word does not make up for data that is known to be gone. */
+    /**
+     * The operator's word does not make up for data that is known to be gone. A replica that only missed its group's split
+     * has promised nothing, so it waits for nobody in particular.
+     */
     private @Nullable Set<Integer> excused() {
-        return state.isLost() ? null : state.host.excusedWitnesses();
+        return state.isLost() ? null : state.host.isDiskProven() ? witnesses() : state.host.excusedWitnesses();
     }
 
     private void learnMemberships(int from, Testimony testimony) {

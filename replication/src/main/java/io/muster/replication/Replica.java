@@ -181,10 +181,9 @@ public final class Replica {
         recovery = new Recovery(state);
     }
 
-    /** Whether the voters that are left could admit one that has lost its data. */
-    public boolean hasLiveQuorum() {
-        return leaderId() != NOBODY
-                || (state.isTrusted() && state.log.membership().isInEveryQuorum(1) && !state.lacksSecondWitness());
+    /** Whether this replica's word would count towards refilling that voter. */
+    public boolean canRefill(int node) {
+        return state.isTrusted() && !(state.log.membership().isVoter(node) && state.lacksSecondWitness());
     }
 
     /** Takes in what the disk and the messages so far allow: commits, the end of recovery, an election. */

@@ -37,6 +37,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** Whether a recovery may end although no witness is trusted, as after a power cut. */
+    default boolean mayRecoverUnaided(boolean isSoleVoter) {
+        return true;
+    }
+
     /** Whether the node has vowed to promise nothing more in this run. */
     default boolean isSuspended() {
         return false;

@@ -9,6 +9,7 @@ import io.muster.server.net.Address;
 import io.muster.server.net.FrameReader;
 import io.muster.server.peer.Knocker;
 import io.muster.server.peer.PeerHello;
+import io.muster.server.peer.PeerNetwork;
 import io.muster.server.security.Security;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
@@ -50,7 +51,9 @@ final class FoundingDesk {
         if (security.isNode(caller.channel()) && clustersOfCallers.size() < MOST_CALLERS) {
             try {
                 PeerHello hello = PeerHello.decode(frame, length);
-                clustersOfCallers.put(hello.address(), ClusterMap.nameIn(hello.clusterId()));
+                if (hello.to() != PeerNetwork.FORMER_NODE) {
+                    clustersOfCallers.put(hello.address(), ClusterMap.nameIn(hello.clusterId()));
+                }
             } catch (MalformedException _) {
                 // A node of another version could not be joined.
             }

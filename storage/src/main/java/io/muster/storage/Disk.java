@@ -31,6 +31,11 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
+    /** When the file system created the folder's files. A copy of them has another time, though a copy of the disk has not. */
+    default long createdAt() {
+        return 0;
+    }
+
     /** The last mark written for this folder, or for any copy of it, since the machine started, or no bytes. */
     byte[] readMark() throws IOException;
 

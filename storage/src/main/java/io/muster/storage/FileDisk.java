@@ -13,9 +13,11 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -34,6 +36,7 @@ public final class FileDisk implements Disk, Closeable {
     private final Path folder;
     private final FileStore volume;
     private final AsynchronousFileChannel lock;
+    private final long createdAt;
     private final FolderWatch watch;
     private final @Nullable MarkFile mark;
     private final Set<FileHandle> handles = ConcurrentHashMap.newKeySet();
@@ -50,6 +53,9 @@ public final class FileDisk implements Disk, Closeable {
         this.volume = Files.getFileStore(this.folder);
         this.lock = lock(this.folder);
         try {
+            this.createdAt = Files.readAttributes(this.folder.resolve(LOCK), BasicFileAttributes.class)
+                    .creationTime()
+                    .to(TimeUnit.MICROSECONDS);
             this.mark = MarkFile.open(this.folder);
             this.watch = new FolderWatch(this.folder.resolve(LOCK), notices.get());
         } catch (IOException e) {
@@ -95,6 +101,11 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public void syncDirectory() throws IOException {
         syncDirectory(folder);
+    }
+
+    @Override
+    public long createdAt() {
+        return createdAt;
     }
 
     @Override

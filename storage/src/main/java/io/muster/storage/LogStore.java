@@ -66,6 +66,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long folderCreatedAt() {
+        return disk.createdAt();
+    }
+
+    @Override
     public void append(int group, long index, long term, byte[] entry) {
         write(new Change.Append(group, index, term, entry));
     }

@@ -20,6 +20,11 @@ public interface Store {
      */
     long lineage();
 
+    /** See {@link Disk#createdAt}. */
+    default long folderCreatedAt() {
+        return 0;
+    }
+
     /** Adds an entry to a group's log, in place of any at this index or later. The array is never changed. */
     void append(int group, long index, long term, byte[] entry);
 

@@ -131,7 +131,7 @@ public final class Group {
                 leader == null ? List.of() : leader.lagging(),
                 replica.isRecovering(),
                 replica.waitingFor(),
-                replica.hardState().lost(),
+                replica.hardState().lost() || groups.trust.isRefused(),
                 size.restoring(),
                 appliedIndex,
                 callsServed,

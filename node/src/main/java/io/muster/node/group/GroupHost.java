@@ -131,6 +131,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean mayRecoverUnaided(boolean isSoleVoter) {
+        return groups.trust.mayRecoverUnaided(isSoleVoter);
+    }
+
+    @Override
     public @Nullable Set<Integer> excusedWitnesses() {
         return groups.trust.excusedWitnesses();
     }

@@ -1,5 +1,7 @@
 package io.muster.node.group;
 
+import io.muster.node.identity.FolderEvidence;
+import io.muster.node.identity.GroupVote;
 import io.muster.node.identity.LocalReplicas;
 import io.muster.replication.Replica;
 import java.util.List;
@@ -17,6 +19,7 @@ public final class ReplicaTrust implements LocalReplicas {
     private final SlotRanges proven = new SlotRanges();
 
     private @Nullable Set<Integer> excusedWitnesses;
+    private FolderEvidence evidence = FolderEvidence.NONE;
     private boolean suspended;
 
     ReplicaTrust(Groups groups, IntactSlots intact) {
@@ -40,6 +43,20 @@ public final class ReplicaTrust implements LocalReplicas {
 
     boolean isSuspended() {
         return suspended;
+    }
+
+    /** Whether the folder is as good as lost, though it keeps its data until a vote lets it start over. */
+    boolean isRefused() {
+        return evidence.isRefusedByPartner() || (evidence.isRefused() && !isAnyTrusted());
+    }
+
+    /**
+     * Old copies could agree among themselves, so peers that know better first get a chance to say so. A sole voter whose
+     * files are a copy does not count on that.
+     */
+    boolean mayRecoverUnaided(boolean isSoleVoter) {
+        return !evidence.isRefused()
+                && (excusedWitnesses != null || !(evidence.isListening() || (isSoleVoter && evidence.isCopy())));
     }
 
     boolean isProven(int group) {
@@ -99,11 +116,22 @@ public final class ReplicaTrust implements LocalReplicas {
     }
 
     @Override
-    public boolean canAdmitReplacementOf(int node) {
-        List<Replica> shared = replicas()
-                .filter(replica -> replica.log().membership().isVoter(node))
+    public boolean hasVoter(int node) {
+        return replicas().anyMatch(replica -> replica.log().membership().isVoter(node));
+    }
+
+    @Override
+    public List<GroupVote> votesOnRefilling(int node, List<Integer> ids) {
+        return ids.stream()
+                .map(groups::find)
+                .filter(group -> group != null && group.hasState())
+                .map(group -> new GroupVote(group.id, group.replica.log().membership(), group.replica.canRefill(node)))
                 .toList();
-        return shared.isEmpty() || shared.stream().anyMatch(Replica::hasLiveQuorum);
+    }
+
+    @Override
+    public void useEvidence(FolderEvidence latest) {
+        evidence = latest;
     }
 
     @Override

@@ -67,6 +67,10 @@ final class Contacts {
         }
     }
 
+    void knockAtFormer(String address) {
+        peers.knockAtFormer(address);
+    }
+
     void knockAtSeeds() {
         peers.knockAtSeeds();
     }

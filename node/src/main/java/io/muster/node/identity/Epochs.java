@@ -1,12 +1,14 @@
 package io.muster.node.identity;
 
 import io.muster.node.identity.Handshake.Claim;
-import io.muster.node.identity.Handshake.Doubt;
 import io.muster.node.identity.Handshake.InUse;
+import io.muster.node.identity.Handshake.MapChanges;
 import io.muster.node.identity.Handshake.Query;
+import io.muster.node.identity.Handshake.Refusal;
+import io.muster.node.identity.Handshake.RejoinRequest;
+import io.muster.node.identity.Handshake.RejoinVote;
 import io.muster.node.identity.Handshake.Search;
 import io.muster.node.identity.Handshake.Sighting;
-import io.muster.node.identity.Handshake.Stale;
 import io.muster.node.identity.Handshake.Ticket;
 import io.muster.node.identity.Handshake.TicketHeld;
 import io.muster.node.identity.Handshake.TicketHonoured;
@@ -21,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +39,6 @@ public final class Epochs implements Peers.Header {
     private static final Logger LOG = LoggerFactory.getLogger(Epochs.class);
 
     private static final long PARTNER_QUERY_MILLIS = 500;
-    private static final long OBJECTION_MILLIS = 1000;
 
     private final int self;
     private final NodeClock clock;
@@ -48,16 +50,12 @@ public final class Epochs implements Peers.Header {
     private final Contacts contacts;
     private final HeldTickets heldTickets;
     private final OwnTicket ownTicket;
-    private final PeerClaims claims;
+    private final PeerVerifier verifier;
     private final PeerSearch search;
-    private final Bystanders bystanders;
-    private final Rivalry rivalry = new Rivalry();
-    private final long startedAt;
-    private boolean awaitsObjections = true;
-    private boolean recognised;
+    private final Rejoin rejoin;
+    private final Verdicts verdicts;
     private boolean ticketHonoured;
     private long nextPartnerQueryAt;
-    private @Nullable String fencedBecause;
 
     /** Who sent a packet, from where, and whom it took the receiver for. */
     public record Origin(int peer, String address, long senderNonce, long receiverNonce) {}
@@ -77,14 +75,14 @@ public final class Epochs implements Peers.Header {
         this.peers = peers;
         this.replicas = replicas;
         this.map = map;
-        startedAt = clock.now();
         upgrades = new UpgradeGuard(store, contents, replicas);
         own = new OwnEpoch(store, contents, random);
         contacts = new Contacts(own, clock, peers);
         heldTickets = new HeldTickets(store, contents, contacts, replicas);
         ownTicket = new OwnTicket(self.id(), store, own, contacts, replicas);
-        claims = new PeerClaims(store, contents, clock, peers, contacts, replicas, heldTickets, upgrades);
-        bystanders = new Bystanders(self.id(), own, contacts, replicas);
+        verifier = new PeerVerifier(store, contents, clock, peers, contacts, replicas, heldTickets, upgrades, map);
+        rejoin = new Rejoin(self.id(), clock, random, contacts, verifier, replicas, map);
+        verdicts = new Verdicts(self.id(), clock, own, new FolderOrigin(store, contents), contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
     }
 
@@ -104,8 +102,9 @@ public final class Epochs implements Peers.Header {
         Origin origin = new Origin(node, address, packet.i64(), packet.i64());
         long writes = packet.varint();
         KnownPeer peer = contacts.of(node);
-        peer.hasAcceptedUs |= origin.receiverNonce == own.epoch().nonce();
-        recognised |= origin.receiverNonce == own.epoch().nonce();
+        if (origin.receiverNonce == own.epoch().nonce()) {
+            verdicts.onAccepted(peer, origin);
+        }
         if (peer.history != null && peer.nonce() == origin.senderNonce) {
             peer.writes = Math.max(peer.writes, writes);
             peers.heardFrom(node, address);
@@ -126,7 +125,7 @@ public final class Epochs implements Peers.Header {
         if (peer.accepted
                 && peer.nonce() == origin.senderNonce
                 && origin.receiverNonce == own.epoch().nonce()) {
-            return !awaitsObjections();
+            return !verdicts.awaitsObjections();
         }
         contacts.queryUnlessJustDone(peer, origin.address);
         return false;
@@ -137,16 +136,24 @@ public final class Epochs implements Peers.Header {
         search.onSighting(node, address);
     }
 
-    public void onHandshake(Origin origin, ByteReader in) {
+    /** Changes to the map go to the consumer. */
+    public void onHandshake(Origin origin, ByteReader in, Consumer<byte[]> onMapChanges) {
         KnownPeer peer = contacts.of(origin.peer);
         long nonce = own.epoch().nonce();
         switch (Handshake.read(in)) {
             case Query query -> answer(peer, origin, query);
             case Claim claim
-            when claim.query().asker() == nonce -> claims.judge(peer, origin.address, claim, own.history());
-            case Doubt doubt when doubt.claimant() == nonce -> doubtDisk();
-            case Stale stale when stale.claimant() == nonce -> considerStartingOver(peer, stale.missed());
-            case InUse inUse when inUse.claimant() == nonce -> considerYielding(inUse);
+            when claim.query().asker() == nonce -> verifier.judge(peer, origin.address, claim, own.history());
+            case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin);
+            case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
+            case RejoinRequest request -> rejoin.onRequest(peer, origin, request);
+            case RejoinVote vote
+            when vote.claimant() == nonce -> {
+                if (!verdicts.refusers().isEmpty() && rejoin.onVote(peer, vote)) {
+                    startOver();
+                }
+            }
+            case MapChanges newer -> onMapChanges.accept(newer.changes());
             case Search sought -> search.onSearch(peer, origin.address, sought);
             case Sighting sighting -> search.onSighting(sighting.node(), sighting.address());
             case Ticket ticket -> heldTickets.onTicket(peer, ticket.last());
@@ -163,7 +170,7 @@ public final class Epochs implements Peers.Header {
     @Override
     public ByteWriter writeWatermarks(ByteWriter out, Collection<Integer> nodes) {
         out.varint(nodes.size());
-        nodes.forEach(node -> Watermark.writeAll(out.varint(node), claims.watermarksOf(contacts.of(node))));
+        nodes.forEach(node -> Watermark.writeAll(out.varint(node), verifier.watermarksOf(contacts.of(node))));
         return out;
     }
 
@@ -172,7 +179,7 @@ public final class Epochs implements Peers.Header {
             int node = in.natural();
             List<Watermark> told = Watermark.readAll(in);
             if (node != self && admits(origin)) {
-                told.forEach(watermark -> claims.learn(contacts.of(node), watermark));
+                told.forEach(watermark -> verifier.learn(contacts.of(node), watermark));
             }
         }
     }
@@ -180,7 +187,7 @@ public final class Epochs implements Peers.Header {
     /** Comes first in each turn. */
     public void noticeSync() {
         if (own.isDurable()) {
-            claims.noticeSync();
+            verifier.noticeSync();
             if (clock.now() >= nextPartnerQueryAt) {
                 queryPartners();
             }
@@ -198,8 +205,13 @@ public final class Epochs implements Peers.Header {
      * @param hasHandedOver whether the node is stopping, and is done with its primaries and its clients
      */
     public void tick(long now, boolean hasHandedOver) {
-        claims.tick(now, map.get());
-        search.tick(now, map.get(), isRecognised());
+        verifier.tick(now);
+        verdicts.tick();
+        List<KnownPeer> refusers = verdicts.refusers();
+        if (!refusers.isEmpty()) {
+            rejoin.askIfDue(refusers);
+        }
+        search.tick(now, map.get(), isRecognised(), refusers.isEmpty() ? Set::of : rejoin::voters);
         heldTickets.tick(now);
         ownTicket.tick(now, hasHandedOver);
     }
@@ -214,7 +226,12 @@ public final class Epochs implements Peers.Header {
 
     /** Whether a peer has accepted this process, if the cluster has any. Until then it may be a stray copy. */
     public boolean isRecognised() {
-        return recognised || map.get().members().size() == 1;
+        return verdicts.isRecognised() || map.get().members().size() == 1;
+    }
+
+    /** Where this node's folder last started over, or 0. */
+    public long firstEpoch() {
+        return own.firstEpoch();
     }
 
     /** Where this node has accepted a process of that one, or null. */
@@ -224,12 +241,11 @@ public final class Epochs implements Peers.Header {
 
     /** Why this process must stop, or null. */
     public @Nullable String fencedBecause() {
-        return fencedBecause != null ? fencedBecause : upgrades.mustStopBecause();
+        return verdicts.mustStopBecause() != null ? verdicts.mustStopBecause() : upgrades.mustStopBecause();
     }
 
     private void answer(KnownPeer asker, Origin origin, Query query) {
         if (own.isDurable()) {
-            boolean isEstablished = !ownTicket.isStopping() && !awaitsObjections() && replicas.isDiskProven();
             contacts.send(
                     asker,
                     origin.address,
@@ -237,65 +253,34 @@ public final class Epochs implements Peers.Header {
                             query,
                             own.history(),
                             replicas.areAllLost(),
-                            isEstablished,
+                            rank(),
                             replicas.isAnyServing(),
                             upgrades.upgrade(),
-                            claims.watermarksOf(asker)));
+                            verifier.watermarksOf(asker)));
         }
         if (asker.nonce() != origin.senderNonce) {
             contacts.queryUnlessJustDone(asker, origin.address);
         }
     }
 
-    /**
-     * Two folders that were left behind together would accept each other, each with its mark. So a node that starts out
-     * trusted first gives all its partners a chance to object, unless an established one has accepted it.
-     */
-    private boolean awaitsObjections() {
-        if (awaitsObjections) {
-            List<KnownPeer> partners = contacts.allBut(self, replicas.partners());
-            awaitsObjections = replicas.isAnyTrusted()
-                    && clock.now() - startedAt < OBJECTION_MILLIS
-                    && !partners.stream().allMatch(peer -> peer.hasAcceptedUs)
-                    && partners.stream().noneMatch(peer -> peer.hasAcceptedUs && peer.isEstablished);
-        }
-        return awaitsObjections;
+    private Rank rank() {
+        return new Rank(
+                own.firstEpoch(),
+                verdicts.supporters(),
+                !ownTicket.isStopping() && verdicts.isEstablished(),
+                verdicts.isRecognised(),
+                own.epoch());
     }
 
-    /** A process that is past its start is fenced off as it is, and may yet turn out to be the right one. */
-    private void doubtDisk() {
-        if (awaitsObjections()) {
-            replicas.doubtDisk();
-        }
-    }
-
-    private void considerStartingOver(KnownPeer witness, Epoch missed) {
-        if (!bystanders.mustWait(witness, missed, clock.now(), clock.now() - startedAt < OBJECTION_MILLIS)) {
-            startOver(witness, missed);
-        }
-    }
-
-    private void startOver(KnownPeer witness, Epoch missed) {
+    private void startOver() {
         LOG.warn(
-                "Node {} has seen this node write more than its data folder holds, so the folder is new or an old copy."
-                        + " Its replicas will not count until a majority of each group has refilled them",
-                witness.id);
+                "A majority has agreed to refill this node, so it starts over. Its replicas will count once they have caught up");
         replicas.loseTrust();
         heldTickets.discardAll();
         // Cluster time is far above any count of starts, so peers that know of still later epochs are satisfied too.
-        own.startOverAbove(Math.max(missed.number(), clock.clusterTime()));
-        recognised = false;
+        own.startOverAbove(Math.max(rejoin.highestEpoch(), clock.clusterTime()));
+        verdicts.clear();
         nextPartnerQueryAt = 0;
-    }
-
-    private void considerYielding(InUse refusal) {
-        boolean isLater = Epoch.ORDER.compare(own.epoch(), refusal.incumbent()) > 0;
-        if (rivalry.mustYield(clock.now(), recognised && replicas.isAnyTrusted(), isLater)) {
-            fencedBecause = "another process is running as node " + self + ", at " + refusal.address()
-                    + ", and the cluster has accepted that one. Its data folder and this one are copies of each other,"
-                    + " or it has replaced this one. To add this machine as a new node, empty its folder and start it"
-                    + " with --join";
-        }
     }
 
     private void trustDiskByTicket(KnownPeer holder) {

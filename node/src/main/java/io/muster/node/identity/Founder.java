@@ -81,6 +81,7 @@ public final class Founder {
         if (token == NO_TOKEN) {
             token = random.nextLong() | 1;
             savePlan(store, node, firstMap, token);
+            FolderOrigin.record(store);
         }
         return new Founder(store, random, node, firstMap, token);
     }

@@ -3,7 +3,9 @@ package io.muster.node.identity;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.replication.Membership;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** How one node finds out which process and which folder speak for another. Any message may be lost, late or repeated. */
 sealed interface Handshake {
@@ -14,7 +16,6 @@ sealed interface Handshake {
      * What the sender says of its own disk.
      *
      * @param holdsNothing whether each of the sender's replicas, if it has any, is known to have lost data
-     * @param isEstablished whether its disk is proven, it is past its start, and it is not stopping
      * @param isServing whether any of its groups has a primary
      * @param ofAsker the watermarks that it has of the node that asked
      */
@@ -22,20 +23,27 @@ sealed interface Handshake {
             Query query,
             DiskHistory history,
             boolean holdsNothing,
-            boolean isEstablished,
+            Rank rank,
             boolean isServing,
             Upgrade upgrade,
             List<Watermark> ofAsker)
             implements Handshake {}
 
-    /** The claimant's folder lacks writes. Whether another process has them is still being found out. */
-    record Doubt(long claimant) implements Handshake {}
+    /** The claimant's folder lacks writes that the sender knows of, so the sender will not accept it as it is. */
+    record Refusal(long claimant) implements Handshake {}
 
-    /** The claimant's folder lacks writes of this epoch, whose process does not answer. */
-    record Stale(long claimant, Epoch missed) implements Handshake {}
+    /** The sender has been refused, and asks these groups whether it may start over. The time is by its clock. */
+    record RejoinRequest(long askedAt, long mapVersion, List<Integer> groups) implements Handshake {}
+
+    /** The sender hears no other process of the claimant's node. */
+    record RejoinVote(long claimant, long askedAt, long highestEpoch, List<GroupVote> groups) implements Handshake {}
+
+    /** What the map of a node that asked to start over lacks. It gets no gossip while it is refused. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    record MapChanges(byte[] changes) implements Handshake {}
 
     /** Another process of the claimant's node has just answered. */
-    record InUse(long claimant, Epoch incumbent, String address) implements Handshake {}
+    record InUse(long claimant, Rank incumbent, String address) implements Handshake {}
 
     /** Asks where a node is that the sender cannot find. */
     record Search(int node) implements Handshake {}
@@ -57,12 +65,11 @@ sealed interface Handshake {
             case Claim claim -> {
                 claim.history
                         .write(out.u8(1).i64(claim.query.asker).varint(claim.query.askedAt))
-                        .bool(claim.holdsNothing)
-                        .bool(claim.isEstablished)
-                        .bool(claim.isServing);
+                        .bool(claim.holdsNothing);
+                claim.rank.write(out).bool(claim.isServing);
                 Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
             }
-            case Stale stale -> stale.missed.write(out.u8(2).i64(stale.claimant));
+            case Refusal refusal -> out.u8(2).i64(refusal.claimant);
             case InUse inUse ->
                 inUse.incumbent.write(out.u8(3).i64(inUse.claimant)).text(inUse.address);
             case Search search -> out.u8(4).varint(search.node);
@@ -70,7 +77,17 @@ sealed interface Handshake {
             case Ticket ticket -> ticket.last.write(out.u8(6));
             case TicketHeld held -> out.u8(7).i64(held.owner);
             case TicketHonoured honoured -> out.u8(8).i64(honoured.owner);
-            case Doubt doubt -> out.u8(9).i64(doubt.claimant);
+            case RejoinRequest request ->
+                Membership.writeNodes(out.u8(9).varint(request.askedAt).varint(request.mapVersion), request.groups);
+            case RejoinVote vote -> {
+                out.u8(10)
+                        .i64(vote.claimant)
+                        .varint(vote.askedAt)
+                        .varint(vote.highestEpoch)
+                        .varint(vote.groups.size());
+                vote.groups.forEach(group -> group.write(out));
+            }
+            case MapChanges map -> out.u8(11).blob(map.changes);
         }
     }
 
@@ -83,18 +100,27 @@ sealed interface Handshake {
                         new Query(in.i64(), in.varint()),
                         DiskHistory.read(in),
                         in.bool(),
-                        in.bool(),
+                        Rank.read(in),
                         in.bool(),
                         Upgrade.read(in),
                         Watermark.readAll(in));
-            case 2 -> new Stale(in.i64(), Epoch.read(in));
-            case 3 -> new InUse(in.i64(), Epoch.read(in), in.text());
+            case 2 -> new Refusal(in.i64());
+            case 3 -> new InUse(in.i64(), Rank.read(in), in.text());
             case 4 -> new Search(in.natural());
             case 5 -> new Sighting(in.natural(), in.text());
             case 6 -> new Ticket(Watermark.read(in));
             case 7 -> new TicketHeld(in.i64());
             case 8 -> new TicketHonoured(in.i64());
-            case 9 -> new Doubt(in.i64());
+            case 9 -> new RejoinRequest(in.varint(), in.varint(), Membership.readNodes(in));
+            case 10 ->
+                new RejoinVote(
+                        in.i64(),
+                        in.varint(),
+                        in.varint(),
+                        Stream.generate(() -> GroupVote.read(in))
+                                .limit(in.count())
+                                .toList());
+            case 11 -> new MapChanges(in.blob());
             default -> throw new MalformedException("unknown handshake message " + kind);
         };
     }

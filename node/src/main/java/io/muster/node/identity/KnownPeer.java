@@ -21,8 +21,18 @@ final class KnownPeer {
     /** When the latest query that it has answered was sent. */
     long aliveAt;
 
-    boolean isEstablished;
+    /** As of its latest claim. Null whenever the history is. */
+    @Nullable
+    Rank rank;
+
     boolean hasAcceptedUs;
+
+    /** The process of that node which refuses this folder, if any does. It need not be the accepted one. */
+    long refusalBy = Epoch.NO_NONCE;
+
+    @Nullable
+    String refusalFrom;
+
     long queriedAt;
 
     @Nullable
@@ -48,6 +58,18 @@ final class KnownPeer {
     /** Whether the accepted process has just answered a query. */
     boolean isAliveAt(long now) {
         return accepted && now - aliveAt < FRESH_MILLIS;
+    }
+
+    boolean isEstablished() {
+        return rank != null && rank.isEstablished();
+    }
+
+    boolean refusesUs() {
+        return refusalBy != Epoch.NO_NONCE;
+    }
+
+    boolean acceptsUs() {
+        return hasAcceptedUs && !refusesUs();
     }
 
     long nonce() {

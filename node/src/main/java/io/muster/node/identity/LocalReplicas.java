@@ -1,5 +1,6 @@
 package io.muster.node.identity;
 
+import java.util.List;
 import java.util.Set;
 
 /** What {@link Epochs} needs from the replicas on its node. */
@@ -28,8 +29,13 @@ public interface LocalReplicas {
     /** Every replica durably gives up its trust, and does not get it back in this run. */
     void suspend();
 
-    /** False if the node votes in some of their groups, and none of those could serve without it. */
-    boolean canAdmitReplacementOf(int node);
+    boolean hasVoter(int node);
+
+    /** What the replicas of these groups say to that node's starting over. One that has no state says nothing. */
+    List<GroupVote> votesOnRefilling(int node, List<Integer> groups);
+
+    /** Says what the node's peers, and its own files, make of its folder. */
+    void useEvidence(FolderEvidence evidence);
 
     void onPeerReplaced(int node);
 

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class OwnEpoch {
     private static final int HISTORY_KEY = -100;
     private static final int WRITES_KEY = -101;
+    private static final int FIRST_EPOCH_KEY = -105;
     private static final int PAST_EPOCHS_KEPT = 8;
 
     private final Store store;
     private final RandomGenerator random;
     private final LongArrayFIFOQueue unsyncedCounts = new LongArrayFIFOQueue();
     private DiskHistory history;
+    private long firstEpoch;
     private long begunAtTicket;
     private long countedWrites;
     private long durableWrites;
@@ -33,6 +35,8 @@ final class OwnEpoch {
             history =
                     before.followedBy(Epoch.after(before.current().number(), random), new ByteReader(writes).varint());
         }
+        byte[] first = contents.records().get(FIRST_EPOCH_KEY);
+        firstEpoch = first == null ? 0 : new ByteReader(first).varint();
         begin();
     }
 
@@ -54,6 +58,11 @@ final class OwnEpoch {
 
     Epoch epoch() {
         return history.current();
+    }
+
+    /** Where the folder last started over, or 0. */
+    long firstEpoch() {
+        return firstEpoch;
     }
 
     boolean isDurable() {
@@ -81,6 +90,8 @@ final class OwnEpoch {
     /** Begins a history that claims nothing, and is numbered above this. Every replica must be lost by now. */
     void startOverAbove(long number) {
         history = DiskHistory.startingAt(Epoch.after(Math.max(number, epoch().number()), random));
+        firstEpoch = epoch().number();
+        store.saveRecord(FIRST_EPOCH_KEY, new ByteWriter().varint(firstEpoch).toArray());
         begin();
     }
 

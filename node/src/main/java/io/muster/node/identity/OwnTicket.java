@@ -84,7 +84,7 @@ final class OwnTicket {
         List<KnownPeer> partners = partners();
         List<KnownPeer> alive =
                 partners.stream().filter(peer -> peer.isAliveAt(now)).toList();
-        holder = alive.stream().filter(peer -> peer.isEstablished).findFirst().orElse(null);
+        holder = alive.stream().filter(KnownPeer::isEstablished).findFirst().orElse(null);
         if (holder == null || alive.size() == partners.size() || !replicas.isDiskProven()) {
             stage = Stage.DONE;
             return;

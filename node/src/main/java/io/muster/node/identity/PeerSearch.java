@@ -5,19 +5,24 @@ import io.muster.node.identity.Handshake.Sighting;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Member;
 import io.muster.state.Slots;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** A node that moves tells its peers. When both have moved, only a seed or a third node can bring them together. */
 final class PeerSearch {
     private static final long FIRST_GAP_MILLIS = 500;
     private static final long LONGEST_GAP_MILLIS = 10_000;
+    private static final long KNOCK_EVERY_MILLIS = 400;
+    private static final int FORMER_MEMBERS_WATCHED = 5;
 
     private final Member self;
     private final Contacts contacts;
     private final LocalReplicas replicas;
     private long gapMillis = FIRST_GAP_MILLIS;
     private long nextAt;
+    private long nextKnockAt;
     private long lastRoundAt;
     private Set<Integer> probed = Set.of();
 
@@ -28,13 +33,19 @@ final class PeerSearch {
         nextAt = now + gapMillis;
     }
 
-    void tick(long now, ClusterMap map, boolean recognised) {
+    /** @param wanted the nodes that are needed besides the partners */
+    void tick(long now, ClusterMap map, boolean recognised, Supplier<Set<Integer>> wanted) {
+        if (now >= nextKnockAt) {
+            nextKnockAt = now + KNOCK_EVERY_MILLIS;
+            formerAddresses(map).forEach(contacts::knockAtFormer);
+        }
         if (now < nextAt) {
             return;
         }
         gapMillis = Math.min(gapMillis * 5 / 4, LONGEST_GAP_MILLIS);
         nextAt = now + gapMillis;
         Set<Integer> missing = new TreeSet<>(replicas.partners());
+        missing.addAll(wanted.get());
         if ((missing.isEmpty() && isAlone(now)) || !self.address().equals(map.addressOf(self.id()))) {
             missing.addAll(map.nodesOf(Slots.DIRECTORY)); // It has yet to give this node work, or learn its address.
         }
@@ -43,6 +54,9 @@ final class PeerSearch {
         missing.removeIf(node -> contacts.of(node).history != null && !unanswered.contains(node));
         if (!missing.isEmpty() || !recognised) {
             contacts.knockAtSeeds();
+            if (map.addressOf(self.id()) instanceof String listed && !listed.equals(self.address())) {
+                contacts.knockAtFormer(listed); // Two nodes may have swapped addresses.
+            }
         }
         for (KnownPeer helper : contacts.all()) {
             // A blank node that is waiting to be let in may be the only one that has met both.
@@ -51,6 +65,27 @@ final class PeerSearch {
                     : helper.accepted ? contacts.addressOf(helper) : null;
             missing.forEach(node -> contacts.send(helper, address, new Search(node)));
         }
+    }
+
+    /**
+     * Where old folders may start again. They know nobody who could refuse them, so the cluster has to call. Each node
+     * watches its partners' former addresses, and the directory watches the last members to have left.
+     */
+    private Set<String> formerAddresses(ClusterMap map) {
+        Set<String> addresses = new TreeSet<>();
+        replicas.partners().stream()
+                .filter(node -> node != self.id())
+                .map(map::member)
+                .filter(Objects::nonNull)
+                .forEach(partner -> addresses.add(partner.formerAddress()));
+        if (map.nodesOf(Slots.DIRECTORY).contains(self.id())) {
+            map.formerMembers().stream()
+                    .limit(FORMER_MEMBERS_WATCHED)
+                    .forEach(member -> addresses.add(member.address()));
+        }
+        addresses.removeIf(
+                address -> address.isEmpty() || (map.memberAt(address) instanceof Member member && member.isLive()));
+        return addresses;
     }
 
     /** A node that has no replicas and hears gossip must not open links to the directory: there may be hundreds. */
@@ -86,6 +121,10 @@ final class PeerSearch {
     void onSighting(int node, String address) {
         if (node != self.id()) {
             contacts.query(contacts.of(node), address);
+        } else if (!address.equals(self.address())) { // A copy of this node, which only its peers can judge.
+            contacts.all().stream()
+                    .filter(peer -> peer.accepted)
+                    .forEach(peer -> contacts.send(peer, new Sighting(node, address)));
         }
     }
 }

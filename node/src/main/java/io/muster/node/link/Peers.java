@@ -161,6 +161,10 @@ public final class Peers {
         return since == 0 ? 0 : clock.now() - since;
     }
 
+    public void knockAtFormer(String address) {
+        network.knockAtFormer(address);
+    }
+
     public void knockAtSeeds() {
         network.knockAtSeeds();
     }

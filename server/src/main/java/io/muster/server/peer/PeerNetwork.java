@@ -25,6 +25,9 @@ public final class PeerNetwork implements Network {
     /** No node has this id, so whichever gets the greeting refuses it, and notes who sent it. */
     private static final int ANY_NODE = Member.MAX_ID + 1;
 
+    /** The same, from a sender that expects nobody at the address. */
+    public static final int FORMER_NODE = ANY_NODE + 1;
+
     /** What arrives from the links. */
     public interface Receiver {
         void receive(int peer, String address, byte[] packet);
@@ -138,6 +141,12 @@ public final class PeerNetwork implements Network {
     public void knockAtSeeds() {
         byte[] hello = new PeerHello(self.clusterId(), self.node(), ANY_NODE, Lane.CONTROL, self.address()).encode();
         seeds.forEach(seed -> knocker.knock(seed, hello));
+    }
+
+    @Override
+    public void knockAtFormer(String address) {
+        byte[] hello = new PeerHello(self.clusterId(), self.node(), FORMER_NODE, Lane.CONTROL, self.address()).encode();
+        var _ = knocker.knock(Address.parse(address), hello);
     }
 
     /** Whether the other end of an accepted connection may greet as a node at all. Any thread may ask. */

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  */
 public final class MemoryDisk implements Disk {
     /** A copy of the folder's files. The mark is no part of it, but its name is. */
-    public record Copy(NavigableMap<String, byte[]> files, Object markName) {}
+    public record Copy(NavigableMap<String, byte[]> files, Object markName, long createdAt) {}
 
     private final RandomGenerator random;
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
@@ -32,6 +32,7 @@ public final class MemoryDisk implements Disk {
     private boolean failsNextWrite;
     private boolean failsNextSync;
     private int crashes;
+    private long createdAt;
 
     public MemoryDisk(RandomGenerator random) {
         this.random = random;
@@ -64,7 +65,13 @@ public final class MemoryDisk implements Disk {
     public Copy copy() {
         var copied = new TreeMap<String, byte[]>();
         files.forEach((name, file) -> copied.put(name, file.contents()));
-        return new Copy(copied, markName);
+        return new Copy(copied, markName, createdAt);
+    }
+
+    /** Like {@link #restore}, but from a snapshot of the whole disk, so that even the files' times are as they were. */
+    public void restoreImage(Copy copy) {
+        restore(copy);
+        createdAt = copy.createdAt();
     }
 
     /** Ends the process and puts a copy in the folder's place. The mark stays. */
@@ -78,6 +85,7 @@ public final class MemoryDisk implements Disk {
     /** Ends the process and empties the folder. The mark stays, for any copy that comes back. */
     public void wipe() {
         markName = new Object();
+        createdAt = random.nextLong();
         crashProcess();
         files.clear();
         durableFiles.clear();
@@ -123,6 +131,11 @@ public final class MemoryDisk implements Disk {
 
     public long usedBytes() {
         return files.values().stream().mapToLong(MemoryFile::size).sum();
+    }
+
+    @Override
+    public long createdAt() {
+        return createdAt;
     }
 
     @Override

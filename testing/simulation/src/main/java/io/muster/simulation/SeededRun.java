@@ -9,6 +9,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.Nemesis;
 import io.muster.simulation.fault.Recreation;
+import io.muster.simulation.fault.StatusAdvice;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeededRun {
     private static final long PROGRESS_LIMIT = 3 * MINUTE;
     private static final long REFUSAL_WATCHED_FOR = 8 * SECOND;
+    private static final long STALL = 15 * SECOND;
     private static final long AUDIT_INTERVAL = 500 * MILLISECOND;
 
     private final World world;
@@ -41,6 +43,7 @@ public final class SeededRun {
     private final boolean shortOfMemory;
     private final Cluster cluster;
     private final List<Workload> workloads = new ArrayList<>();
+    private boolean mayGiveLargerHeaps;
 
     /** The violation is null if the run kept every promise. */
     public record Outcome(
@@ -68,7 +71,7 @@ public final class SeededRun {
         Throwable violation = null;
         try {
             new SeededRun(world, seed).play();
-        } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        } catch (RuntimeException | AssertionError | VirtualMachineError e) {
             violation = e;
         }
         return new Outcome(seed, world.traceHash(), world.now(), world.tally(), violation);
@@ -83,21 +86,26 @@ public final class SeededRun {
         world.runFor(turmoil);
         world.note("nemesis", "stops");
         nemesis.stop();
+        StatusAdvice advice = new StatusAdvice(cluster, nemesis);
+        if (shortOfMemory) {
+            await(
+                    "a primary for every group that has room",
+                    () -> nemesis.areTwoDisksHarmed()
+                            || cluster.health().stuckGroups().stream()
+                                    .allMatch(stuck -> onlyLacksACopy(stuck.group())));
+            mayGiveLargerHeaps = true;
+        }
         if (!world.pollUntil(() -> !nemesis.areTwoDisksHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             await(
-                    "a recovery from two lost disks, or a status that names a stuck group",
-                    () -> !nemesis.areTwoDisksHarmed()
-                            || !cluster.health().stuckGroups().isEmpty());
+                    "a recovery from two lost disks, or sound advice to salvage",
+                    () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
         }
         if (nemesis.areTwoDisksHarmed()) {
-            world.count("cluster", "refused calls after two lost disks");
+            world.count("cluster", "salvaged after two lost disks");
             cluster.history().check();
             cluster.compareReplicas();
+            advice.salvage();
             return;
-        }
-
-        if (shortOfMemory) {
-            giveLargerHeaps();
         }
         await("the operator's calls", cluster.operator()::isIdle);
         workloads.forEach(Workload::finish);
@@ -110,12 +118,24 @@ public final class SeededRun {
                         == cluster.members().size());
         cluster.compareReplicas();
         if (dice.chance(0.1)) {
+            if (mayGiveLargerHeaps) {
+                giveLargerHeaps();
+            }
             new Recreation(cluster).play();
         }
     }
 
-    /** The work may hold more than a tiny limit allows, and could then never finish. */
+    /** Whether all that is left to do is for a replica to fetch the group's state, which takes room. */
+    private boolean onlyLacksACopy(int group) {
+        return cluster.members().stream()
+                .flatMap(machine -> machine.replica(group).stream())
+                .anyMatch(replica -> replica.primary() >= 0
+                        || (replica.recovering() && replica.waitingFor().isEmpty()));
+    }
+
+    /** The work may hold more than a tiny limit allows, and could then never finish. So only a run that stalls gets this. */
     private void giveLargerHeaps() {
+        mayGiveLargerHeaps = false;
         world.count("cluster", "restarted with larger heaps");
         setup.usualStateBytes();
         cluster.machines().stream().filter(machine -> machine.running() != null).forEach(machine -> {
@@ -170,6 +190,9 @@ public final class SeededRun {
     }
 
     private void await(String what, BooleanSupplier goal) {
+        if (mayGiveLargerHeaps && !world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
+            giveLargerHeaps();
+        }
         if (!world.pollUntil(goal, 100 * MILLISECOND, PROGRESS_LIMIT)) {
             cluster.history().check(); // A wrong answer matters more, and may be the cause.
             for (Machine machine : cluster.members()) {

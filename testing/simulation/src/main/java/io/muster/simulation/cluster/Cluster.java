@@ -10,6 +10,8 @@ import io.muster.placement.ReplicaReport;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
+import io.muster.state.CodeThread;
+import io.muster.state.GroupState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,6 +34,7 @@ public final class Cluster {
     private final Audit audit;
     private final History history = new History();
     private final Operator operator = new Operator(this);
+    private final JoinOptions joinOptions = new JoinOptions(this);
     private final List<Machine> machines = new ArrayList<>();
     private final Map<String, Machine> byAddress = new HashMap<>();
     private final Map<String, Machine> byFormerAddress = new HashMap<>();
@@ -99,6 +102,7 @@ public final class Cluster {
     public Machine copyToNewMachine(Machine original) {
         Machine copy = addMachine();
         copy.copyFolderOf(original);
+        joinOptions.copy(original, copy);
         requireNonNull(byId.get(copy.id())).add(copy);
         return copy;
     }
@@ -224,6 +228,9 @@ public final class Cluster {
 
     void seat(Machine machine, int node, boolean founder) {
         byId.computeIfAbsent(node, _ -> new ArrayList<>()).add(machine);
+        if (!founder) {
+            joinOptions.nameTwoMembers(machine);
+        }
         machine.seat(node, founder);
     }
 
@@ -252,8 +259,17 @@ public final class Cluster {
         return machine.id() < 0 || machine.isMember() ? machine : machineOf(machine.id());
     }
 
-    /** What every node's {@code --join} stands for: two of the members, wherever they are now. */
-    List<Machine> seeds() {
+    JoinOptions joinOptions() {
+        return joinOptions;
+    }
+
+    /** For looking at stopped nodes' folders. */
+    public GroupState.Factory statesForReading() {
+        return setup.states(new CodeThread(Runnable::run, Runnable::run));
+    }
+
+    /** Two of the running members, which keep dialing a founder that has been prepared again. */
+    List<Machine> callers() {
         return members().stream()
                 .filter(machine -> machine.running() != null && !earlierClusterIds.contains(machine.clusterId()))
                 .filter(machine -> !newestMap.hasRemoved(machine.id()))

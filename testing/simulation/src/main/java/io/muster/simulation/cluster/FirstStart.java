@@ -67,7 +67,12 @@ final class FirstStart {
     private void ask(Founder founder) {
         Map<String, List<byte[]>> statements = new TreeMap<>();
         Set<String> addresses = new TreeSet<>(founder.whomToAsk());
-        cluster.seeds().forEach(seed -> addresses.add(seed.address()));
+        cluster.callers().forEach(caller -> addresses.add(caller.address()));
+        if (addresses.isEmpty() && cluster.newestMap().members().size() > 1) {
+            // A sole founder that nobody dials would create a new cluster, as the manual says.
+            life.after(50 * ROUND_GAP, () -> ask(founder));
+            return;
+        }
         for (String address : addresses) {
             Machine other = cluster.findMachineAt(address);
             byte[] said = other == null ? null : other.foundingStatement();

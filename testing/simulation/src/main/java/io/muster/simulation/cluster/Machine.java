@@ -111,6 +111,10 @@ public final class Machine {
         return running;
     }
 
+    boolean awaitsSeat() {
+        return firstStart != null;
+    }
+
     boolean hasPower() {
         return hasPower;
     }

@@ -59,6 +59,7 @@ public final class Operator {
         ClusterHealth health = cluster.health();
         RunningNode running = machine.running();
         if (running == null
+                || cluster.newestMap().hasRemoved(machine.id())
                 || !machine.equals(cluster.machineOf(machine.id()))
                 || health.whyNotTrustDisk(machine.id()) != null) {
             return false;

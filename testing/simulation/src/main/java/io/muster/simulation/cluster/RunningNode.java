@@ -191,7 +191,15 @@ public final class RunningNode {
 
         @Override
         public void knockAtSeeds() {
-            cluster.seeds().forEach(this::knockAt);
+            cluster.joinOptions().reviseIfAllHaveMoved(machine, node.map());
+            cluster.joinOptions().seedsOf(machine).forEach(this::knockAt);
+        }
+
+        @Override
+        public void knockAtFormer(String address) {
+            if (cluster.findMachineAt(address) instanceof Machine to) {
+                knockAt(to);
+            }
         }
 
         private void knockAt(Machine to) {

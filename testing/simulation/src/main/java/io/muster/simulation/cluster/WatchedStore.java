@@ -88,6 +88,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long folderCreatedAt() {
+        return store.folderCreatedAt();
+    }
+
+    @Override
     public long written() {
         return store.written();
     }

@@ -1,6 +1,7 @@
 package io.muster.simulation.fault;
 
 import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
 
 import io.muster.placement.ClusterHealth;
 import io.muster.placement.ClusterMap;
@@ -9,6 +10,7 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +27,6 @@ final class DiskLosses {
     private final Dice dice;
     private final Map<Integer, List<MemoryDisk.Copy>> backups = new HashMap<>();
     private final boolean foundedWithThree;
-    private final boolean foundedAlone;
     private List<Integer> harmed = List.of();
     private boolean reserved;
     private @Nullable Runnable nextInLine;
@@ -34,14 +35,10 @@ final class DiskLosses {
         this.cluster = cluster;
         this.dice = dice;
         this.foundedWithThree = cluster.members().size() >= ClusterMap.REPLICAS;
-        this.foundedAlone = cluster.members().size() == 1;
+        watchForStartOvers();
     }
 
-    /** A copy of a sole voter would serve by itself, and no system could tell that it is old. */
     void backUp(Machine machine) {
-        if (foundedAlone && machine.id() == 0 && !isEverythingReplicated()) {
-            return;
-        }
         backups.computeIfAbsent(machine.id(), _ -> new ArrayList<>())
                 .add(machine.drive().disk().copy());
     }
@@ -55,6 +52,7 @@ final class DiskLosses {
 
     /** Returns false if some disk is harmed already. */
     boolean claimAll(List<Machine> wanted) {
+        noticeStartOver();
         boolean granted = harmed.isEmpty()
                 && !reserved
                 && (cluster.haveFoundersMet() || wanted.stream().noneMatch(machine -> machine.id() == 0))
@@ -79,6 +77,10 @@ final class DiskLosses {
 
     void endReservation() {
         reserved = false;
+    }
+
+    List<Integer> harmed() {
+        return harmed;
     }
 
     boolean areTwoHarmed() {
@@ -108,9 +110,31 @@ final class DiskLosses {
                         && (!group.moving() || foundedWithThree));
     }
 
+    private void watchForStartOvers() {
+        cluster.world().after(SECOND, () -> {
+            noticeStartOver();
+            watchForStartOvers();
+        });
+    }
+
+    /** A peer that accepted a stray copy may meet the true folder long after, and that is then refilled in its turn. */
+    private void noticeStartOver() {
+        for (Machine machine : harmed.isEmpty() ? cluster.members() : List.<Machine>of()) {
+            if (cluster.machinesOf(machine.id()).size() > 1
+                    && machine.replicas().stream()
+                            .anyMatch(replica ->
+                                    replica.lost() && replica.voters().contains(machine.id()))) {
+                cluster.world().count(machine, "true folder refused for a stray copy's sake");
+                harmed = List.of(machine.id());
+                watchRecovery();
+                return;
+            }
+        }
+    }
+
     private void watchRecovery() {
         cluster.world().after(100 * MILLISECOND, () -> {
-            harmed.forEach(this::keepOneProcess);
+            harmed.forEach(this::requireOneProcess);
             if (harmed.stream().allMatch(this::hasRecovered)) {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
@@ -125,11 +149,10 @@ final class DiskLosses {
         });
     }
 
-    private void keepOneProcess(int node) {
+    private void requireOneProcess(int node) {
         Machine machine = cluster.machineOf(node);
         if (!machine.isMember() && !cluster.newestMap().hasRemoved(node)) {
-            cluster.world().count(machine, "both processes of a node gave way");
-            machine.comeOutOfRetirement();
+            throw new Violation("both processes of node " + node + " gave way");
         }
     }
 

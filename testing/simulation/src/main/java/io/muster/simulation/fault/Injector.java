@@ -114,8 +114,8 @@ final class Injector {
         }
     }
 
-    boolean areTwoDisksHarmed() {
-        return diskLosses.areTwoHarmed();
+    List<Integer> harmedNodes() {
+        return diskLosses.harmed();
     }
 
     void undoAll() {

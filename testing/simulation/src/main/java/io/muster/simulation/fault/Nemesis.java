@@ -61,7 +61,11 @@ public final class Nemesis {
 
     /** If so, the cluster may rightly refuse calls for good. */
     public boolean areTwoDisksHarmed() {
-        return injector.areTwoDisksHarmed();
+        return harmedNodes().size() > 1;
+    }
+
+    List<Integer> harmedNodes() {
+        return injector.harmedNodes();
     }
 
     private void scheduleNext() {

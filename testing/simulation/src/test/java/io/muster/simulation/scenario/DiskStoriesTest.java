@@ -82,8 +82,9 @@ class DiskStoriesTest extends Story {
     void d4_aReplicaKilledWhileItIsRefilledStillDoesNotVote() {
         wipe(b);
         add(5);
-        Cut fromC = network.drop(between(b, c)); // B is refilled by A, and goes on waiting for C's word.
         b.start();
+        within(5 * SECOND, () -> b.replica(GROUP).isPresent());
+        Cut fromC = network.drop(between(b, c)); // B is refilled by A, and goes on waiting for C's word.
         within(
                 5 * SECOND,
                 () -> b.replica(GROUP).filter(replica -> replica.end() > 0).isPresent());

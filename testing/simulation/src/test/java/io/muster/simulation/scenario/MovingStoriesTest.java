@@ -141,6 +141,36 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
+    void m4_aBackupThatMissedASplitNeedsNoWordFromADeadVoter() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        c.crash();
+        within(MINUTE, () -> b.replica(CHILD).isPresent());
+        overflowTheParentsLog();
+
+        b.cutPower();
+        c.start();
+
+        assertReturns(send(GET), 1);
+    }
+
+    @Test
+    void m3_aDrainedNodeStaysToRedirectAClientThatKnowsNoOther() {
+        add(1);
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        cluster.operator().drain(a);
+        within(MINUTE, () -> cluster.newestMap().hasRemoved(a.id()));
+        world.runFor(2 * SECOND);
+
+        SimulatedClient late = cluster.connect("late", cluster.builder().addresses(a.address()), null);
+        assertReturns(late.call(ADD), 2);
+        within(MINUTE, () -> !a.isMember());
+        assertReturns(late.call(ADD), 3);
+    }
+
+    @Test
     void m5_aRemovedNodeThatReturnsOnAnOldDiskAnswersNothingStaleAndIsCleanedUp() {
         add(1);
         MemoryDisk.Copy old = a.drive().disk().copy();

@@ -54,8 +54,8 @@ abstract class Story {
         cluster = new Cluster(world, setup());
         network = cluster.network();
         a = cluster.machineOf(0);
-        b = cluster.machineOf(1);
-        c = cluster.machineOf(Math.min(2, cluster.members().size() - 1)); // B again, if there are only two.
+        b = cluster.machineOf(Math.min(1, cluster.members().size() - 1));
+        c = cluster.machineOf(Math.min(2, cluster.members().size() - 1)); // The last again, if there are too few.
         untilHealthy();
     }
 

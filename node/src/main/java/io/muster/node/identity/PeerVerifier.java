@@ -1,21 +1,22 @@
 package io.muster.node.identity;
 
 import io.muster.node.identity.Handshake.Claim;
-import io.muster.node.identity.Handshake.Doubt;
 import io.muster.node.identity.Handshake.InUse;
-import io.muster.node.identity.Handshake.Stale;
+import io.muster.node.identity.Handshake.Refusal;
 import io.muster.node.identity.KnownPeer.Challenge;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
 import io.muster.placement.ClusterMap;
+import io.muster.placement.Member;
 import io.muster.storage.Store;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Judges processes that claim to be a peer. One is accepted only if its folder answers for every watermark of that peer,
  * and only once its own epoch is durably among them. So a process that has been passed over is never accepted again.
  */
-final class PeerClaims {
+final class PeerVerifier {
     private static final long PROBE_EVERY_MILLIS = 100;
 
     /** How long the process that spoke for a node may fail to answer before another can take its place. */
@@ -28,10 +29,11 @@ final class PeerClaims {
     private final LocalReplicas replicas;
     private final HeldTickets tickets;
     private final UpgradeGuard upgrades;
+    private final Supplier<ClusterMap> map;
     private final PeerWatermarks watermarks;
     private boolean awaitsDisk;
 
-    PeerClaims(
+    PeerVerifier(
             Store store,
             Store.Contents contents,
             NodeClock clock,
@@ -39,7 +41,9 @@ final class PeerClaims {
             Contacts contacts,
             LocalReplicas replicas,
             HeldTickets tickets,
-            UpgradeGuard upgrades) {
+            UpgradeGuard upgrades,
+            Supplier<ClusterMap> map) {
+        this.map = map;
         this.store = store;
         this.clock = clock;
         this.peers = peers;
@@ -54,37 +58,61 @@ final class PeerClaims {
         DiskHistory history = claim.history();
         long askedAt = claim.query().askedAt();
         if (peer.nonce() == history.current().nonce()) {
+            peer.rank = askedAt >= peer.aliveAt ? claim.rank() : peer.rank;
             peer.aliveAt = Math.max(peer.aliveAt, askedAt);
-            peer.isEstablished = claim.isEstablished();
             return;
         }
         List<Watermark> known = watermarksOf(peer);
         if (upgrades.refuses(claim, address, known, own)) {
             return;
         }
-        boolean isCurrent = known.stream().allMatch(history::covers);
+        boolean isCurrent = isCurrent(peer, claim, known);
+        if (!isCurrent) {
+            contacts.send(peer, address, new Refusal(history.current().nonce()));
+        }
+        // A start-over has had its vote, in which a majority heard no other process.
         boolean isInPlace = address.equals(contacts.addressOf(peer))
+                || claim.rank().firstEpoch() > highestEpochOf(peer)
                 || known.stream().anyMatch(watermark -> watermark.epoch().equals(history.current()));
-        if (!isCurrent) {
-            contacts.send(peer, address, new Doubt(history.current().nonce()));
+        if (askedAt < peer.aliveAt && peer.challenge == null) {
+            return; // The claimant may have died since.
         }
-        boolean mayHaveDiedSince = askedAt < peer.aliveAt && peer.challenge == null;
-        if (mayHaveDiedSince || (!(isCurrent && isInPlace) && !isVacant(peer, address, history.current()))) {
-            return;
+        if (!isCurrent || !isInPlace) {
+            challenge(peer, address, history.current());
         }
-        if (!isCurrent) {
-            Epoch missed = known.stream().map(Watermark::epoch).max(Epoch.ORDER).orElseThrow();
-            contacts.send(peer, address, new Stale(history.current().nonce(), missed));
-        } else if (claim.holdsNothing()
-                && (known.isEmpty() || !known.stream().allMatch(history::includes))
-                && !replicas.canAdmitReplacementOf(peer.id)) {
-            // It could not help, and accepting it would turn the node's true folder into an old copy.
-            noteChallenge(peer, address);
-        } else {
+        if (isCurrent && (isInPlace || isUnopposed(peer, history.current().nonce()))) {
             upgrades.onAccepting(claim);
             accept(peer, address, history, askedAt);
-            peer.isEstablished = claim.isEstablished();
+            peer.rank = claim.rank();
         }
+    }
+
+    /** Whether this process is the accepted one, or has been challenging that for long enough without its answering. */
+    boolean isUnopposed(KnownPeer peer, long nonce) {
+        return peer.nonce() == nonce
+                || (peer.challenge != null
+                        && clock.now() - Math.max(peer.aliveAt, peer.challenge.since) >= VACANCY_MILLIS);
+    }
+
+    long highestEpochOf(KnownPeer peer) {
+        return watermarksOf(peer).stream()
+                .mapToLong(watermark -> watermark.epoch().number())
+                .reduce(firstEpochOf(peer), Math::max);
+    }
+
+    /** With no watermark, as just after an upgrade, an empty folder must not pass for a voter's own. */
+    private boolean isCurrent(KnownPeer peer, Claim claim, List<Watermark> known) {
+        boolean isEmptiedVoter =
+                claim.holdsNothing() && claim.rank().firstEpoch() == 0 && known.isEmpty() && replicas.hasVoter(peer.id);
+        return !isEmptiedVoter
+                && !map.get().hasRemoved(peer.id)
+                && claim.history().current().number() >= firstEpochOf(peer)
+                && known.stream().allMatch(claim.history()::covers);
+    }
+
+    private long firstEpochOf(KnownPeer peer) {
+        Member member = map.get().member(peer.id);
+        return member == null ? 0 : member.firstEpoch();
     }
 
     /** A third node has seen the peer get this far. */
@@ -118,9 +146,12 @@ final class PeerClaims {
         }
     }
 
-    void tick(long now, ClusterMap map) {
+    void tick(long now) {
         for (KnownPeer peer : contacts.all()) {
             noteProgress(peer);
+            if (peer.history != null && peer.history.current().number() < firstEpochOf(peer)) {
+                dismiss(peer);
+            }
             Challenge challenge = peer.challenge;
             if (challenge != null && now - challenge.lastClaimAt > VACANCY_MILLIS) {
                 peer.challenge = null;
@@ -132,26 +163,19 @@ final class PeerClaims {
                 }
             }
         }
-        watermarks.saveProgressIfDue(now, map::hasForgotten);
+        watermarks.saveProgressIfDue(now, map.get()::hasForgotten);
     }
 
-    /** A claim that is doubtful or comes from a new place never displaces a process that still answers. */
-    private boolean isVacant(KnownPeer peer, String challenger, Epoch claimed) {
-        long since = noteChallenge(peer, challenger).since;
-        long silence = clock.now() - Math.max(peer.aliveAt, since);
-        if (peer.history != null && peer.aliveAt > since && silence < VACANCY_MILLIS / 2) {
-            String address = String.valueOf(contacts.addressOf(peer));
-            contacts.send(peer, challenger, new InUse(claimed.nonce(), peer.history.current(), address));
-        }
-        return silence >= VACANCY_MILLIS;
-    }
-
-    private Challenge noteChallenge(KnownPeer peer, String challenger) {
+    /** A claim that is refused or comes from a new place never displaces a process that still answers. */
+    private void challenge(KnownPeer peer, String challenger, Epoch claimed) {
         Challenge challenge = peer.challenge == null ? new Challenge(challenger, clock.now()) : peer.challenge;
         challenge.address = challenger;
         challenge.lastClaimAt = clock.now();
         peer.challenge = challenge;
-        return challenge;
+        if (peer.rank != null && peer.aliveAt > challenge.since && clock.now() - peer.aliveAt < VACANCY_MILLIS / 2) {
+            String address = String.valueOf(contacts.addressOf(peer));
+            contacts.send(peer, challenger, new InUse(claimed.nonce(), peer.rank, address));
+        }
     }
 
     private void accept(KnownPeer peer, String address, DiskHistory history, long askedAt) {
@@ -172,7 +196,7 @@ final class PeerClaims {
             noteProgress(peer);
             peer.history = null;
             peer.accepted = false;
-            peer.isEstablished = false;
+            peer.rank = null;
             replicas.onPeerReplaced(peer.id);
         }
     }

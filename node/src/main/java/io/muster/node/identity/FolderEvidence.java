@@ -1,0 +1,13 @@
+package io.muster.node.identity;
+
+/**
+ * What speaks against this node's folder at the moment.
+ *
+ * @param isRefused whether some peer knows of writes that the folder lacks
+ * @param isRefusedByPartner whether such a peer shares a group with this node
+ * @param isListening whether the node has only just started, so that such a peer may not have found it yet
+ * @param isCopy whether the files are not those that the folder last ran on
+ */
+public record FolderEvidence(boolean isRefused, boolean isRefusedByPartner, boolean isListening, boolean isCopy) {
+    public static final FolderEvidence NONE = new FolderEvidence(false, false, false, false);
+}

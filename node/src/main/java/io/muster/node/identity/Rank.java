@@ -1,0 +1,34 @@
+package io.muster.node.identity;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.Comparator;
+
+/**
+ * How good a process's claim to be its node is. Of two that run at once, the lower stops. Safety does not depend on which.
+ *
+ * @param firstEpoch where its folder last started over, or 0
+ * @param supporters how many of its partners accept it
+ * @param isEstablished whether its disk is proven, it is past its start, and it is not stopping
+ * @param isRecognised whether any peer has accepted it
+ */
+record Rank(long firstEpoch, int supporters, boolean isEstablished, boolean isRecognised, Epoch epoch) {
+    private static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::firstEpoch)
+            .thenComparingInt(Rank::supporters)
+            .thenComparing(Rank::isEstablished)
+            .thenComparing(Rank::isRecognised)
+            .thenComparing(Rank::epoch, Epoch.ORDER);
+
+    boolean isAbove(Rank other) {
+        return ORDER.compare(this, other) > 0;
+    }
+
+    ByteWriter write(ByteWriter out) {
+        return epoch.write(
+                out.varint(firstEpoch).varint(supporters).bool(isEstablished).bool(isRecognised));
+    }
+
+    static Rank read(ByteReader in) {
+        return new Rank(in.varint(), in.natural(), in.bool(), in.bool(), Epoch.read(in));
+    }
+}

@@ -1,0 +1,62 @@
+package io.muster.simulation.fault;
+
+import io.muster.node.salvage.Salvage;
+import io.muster.placement.ClusterHealth;
+import io.muster.placement.ClusterHealth.StuckGroup;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.kernel.Violation;
+import io.muster.state.Slots;
+import io.muster.storage.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Holds what {@code status} advises after two harmed disks to the facts, and follows it to the end. */
+public final class StatusAdvice {
+    private final Cluster cluster;
+    private final Nemesis nemesis;
+
+    public StatusAdvice(Cluster cluster, Nemesis nemesis) {
+        this.cluster = cluster;
+        this.nemesis = nemesis;
+    }
+
+    /** Whether some group is stuck, each of those is on both harmed disks, and a truthful operator is left with salvage. */
+    public boolean isToSalvage() {
+        ClusterHealth health = cluster.health();
+        List<StuckGroup> stuck = health.stuckGroups();
+        List<Integer> harmed = nemesis.harmedNodes();
+        return !stuck.isEmpty()
+                && stuck.stream()
+                        .allMatch(group -> group.advice().contains("muster salvage")
+                                && harmed.containsAll(group.disksToTrust())
+                                && harmed.stream()
+                                        .allMatch(node -> group.waitingFor().contains(node)
+                                                || health.votersOf(group.group())
+                                                        .contains(node)));
+    }
+
+    /** Stops the nodes, and requires that their folders give a copy of every slot. */
+    public void salvage() {
+        Map<String, Disk> folders = new LinkedHashMap<>();
+        cluster.members().forEach(Machine::crash);
+        cluster.members()
+                .forEach(machine ->
+                        folders.put(machine.toString(), machine.drive().disk()));
+        AtomicInteger slots = new AtomicInteger();
+        try {
+            new Salvage(folders, cluster.statesForReading())
+                    .writeTo(state ->
+                            slots.addAndGet(state.start() == Slots.DIRECTORY ? 0 : state.end() - state.start()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (slots.get() != Slots.COUNT) {
+            throw new Violation("salvage gave " + slots + " of " + Slots.COUNT + " slots");
+        }
+    }
+}

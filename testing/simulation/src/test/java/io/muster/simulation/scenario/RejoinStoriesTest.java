@@ -1,0 +1,113 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.Setup;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Who may start over. A, B and C hold the directory and one group, and B, C and D hold another. */
+class RejoinStoriesTest extends Story {
+    private final Machine d = cluster.machineOf(3);
+
+    @Override
+    Setup setup() {
+        return new Setup(4).groups(2, 3);
+    }
+
+    @Test
+    void onePeerThatMissesTheTrueFolderCannotCondemnIt() {
+        b.abandon();
+        Machine moved = cluster.copyToNewMachine(b);
+        moved.start();
+        untilHealthy();
+        add(5);
+
+        Cut pair = network.drop(around(b, c));
+        b.comeOutOfRetirement();
+        world.runFor(4 * SECOND);
+        a.cutPower();
+        a.start();
+        pair.heal();
+
+        assertReturns(send(GET), 5);
+        untilHealthy();
+        within(10 * SECOND, () -> !b.isMember());
+        assertThat(moved.isMember()).isTrue();
+        assertThat(firstEpochOf(b)).isZero();
+    }
+
+    @Test
+    void nobodyStartsOverWhileOneOfItsGroupsLacksAMajoritySoTheTrueFolderStillWorks() {
+        add(5);
+        d.crash();
+        b.crash();
+        MemoryDisk.Copy current = b.drive().disk().copy();
+        b.drive().disk().wipe();
+        b.start();
+        world.runFor(10 * SECOND);
+
+        b.crash();
+        b.drive().disk().restore(current);
+        b.start();
+
+        assertReturns(send(GET), 5);
+    }
+
+    @Test
+    void theMapRecordsAStartOverAndALinkThatIsDownDelaysIt() {
+        wipe(b);
+        Cut link = network.drop(between(b, a));
+        b.start();
+        world.runFor(5 * SECOND);
+        assertThat(b.replicas()).isEmpty();
+
+        link.heal();
+        untilHealthy();
+        within(5 * SECOND, () -> firstEpochOf(b) > 0);
+    }
+
+    @Test
+    void theOldMachinesOfAClusterThatHasMovedServeNothingAfterAReboot() {
+        List<Machine> old = cluster.members();
+        old.forEach(Machine::abandon);
+        List<Machine> moved = old.stream().map(cluster::copyToNewMachine).toList();
+        moved.forEach(Machine::start);
+        add(5);
+        untilHealthy();
+        world.runFor(MINUTE);
+
+        old.forEach(Machine::cutPower);
+        old.forEach(Machine::comeOutOfRetirement);
+        Answer read = clientOnlyOf(c).call(GET);
+
+        within(10 * SECOND, () -> old.stream().noneMatch(Machine::isMember));
+        assertReturns(read, 5);
+        assertThat(moved).allMatch(machine -> machine.isMember() && firstEpochOf(machine) == 0);
+    }
+
+    @Test
+    void twoNodesThatSwapAddressesFindEachOtherWithNobodyElseRunning() {
+        cluster.members().forEach(Machine::crash);
+        String first = a.address();
+        cluster.readdress(a, b.address());
+        cluster.readdress(b, first);
+        Stream.of(a, b).forEach(Machine::start);
+
+        within(10 * SECOND, () -> cluster.health().primaryOf(GROUP) >= 0);
+    }
+
+    private long firstEpochOf(Machine machine) {
+        return requireNonNull(cluster.newestMap().member(machine.id())).firstEpoch();
+    }
+}

@@ -1,0 +1,106 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.Setup;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A founds the cluster alone, so an early copy of its folder knows nobody whom it could ask. */
+class SoleFounderStoriesTest extends Story {
+    @Override
+    Setup setup() {
+        return new Setup(1).groups(1, 3);
+    }
+
+    @Test
+    void aClusterOfOneComesBackFromAPowerLossByItself() {
+        add(3);
+        a.cutPower();
+        a.start();
+
+        assertReturns(send(GET), 3);
+    }
+
+    @Test
+    void aCopyOfItsFilesServesNothingEvenIfNoPeerEverReachesIt() {
+        MemoryDisk.Copy early = copyAndGrow();
+        Cut alone = network.drop(around(a));
+        a.cutPower();
+        a.drive().disk().restore(early);
+        a.start();
+
+        Answer add = clientOnlyOf(a).call(ADD);
+        assertNoAnswerFor(MINUTE, add);
+
+        alone.heal();
+        assertReturns(add, 11);
+        untilHealthy();
+    }
+
+    @Test
+    void aSnapshotOfItsDiskIsFoundOutByThePeersThatDialIt() {
+        MemoryDisk.Copy early = copyAndGrow();
+        a.cutPower();
+        world.runFor(3 * SECOND);
+        a.drive().disk().restoreImage(early);
+        a.start();
+
+        assertReturns(clientOnlyOf(a).call(ADD), 11);
+        untilHealthy();
+    }
+
+    @Test
+    void suchASnapshotIsFoundOutLongAfterTheFounderHasLeft() {
+        MemoryDisk.Copy early = copyAndGrow();
+        cluster.operator().join();
+        within(MINUTE, cluster.operator()::isIdle);
+        cluster.operator().drain(a);
+        within(2 * MINUTE, () -> !a.isMember());
+        a.cutPower();
+        world.runFor(MINUTE);
+        a.drive().disk().restoreImage(early);
+        a.comeOutOfRetirement();
+
+        assertReturns(clientOf(a).call(ADD), 11);
+        within(MINUTE, () -> !a.isMember());
+    }
+
+    @Test
+    void aClusterOfOneThatIsMovedServesOnTheOperatorsWordAndThenNeedsItNoMore() {
+        add(3);
+        a.abandon();
+        Machine moved = cluster.copyToNewMachine(a);
+        moved.start();
+        Answer read = send(GET);
+        assertNoAnswerFor(5 * SECOND, read);
+        assertThat(cluster.health().stuckGroups().getFirst().advice()).contains("muster trust-disk");
+
+        assertThat(cluster.operator().trustDisk(moved)).isTrue();
+        assertReturns(read, 3);
+
+        world.runFor(SECOND);
+        moved.cutPower();
+        moved.start();
+        assertReturns(send(GET), 3);
+    }
+
+    private MemoryDisk.Copy copyAndGrow() {
+        add(1);
+        MemoryDisk.Copy early = a.drive().disk().copy();
+        List<Machine> joiners =
+                Stream.generate(cluster.operator()::join).limit(2).toList();
+        within(MINUTE, () -> joiners.stream().allMatch(Machine::isMember));
+        untilHealthy();
+        add(9);
+        return early;
+    }
+}
