@@ -107,7 +107,7 @@ final class Follower {
     }
 
     private static Fitness fitness(ReplicaHost host) {
-        if (!host.isFitToLead() || host.isCatchingUp()) {
+        if (!host.isFitToLead() || host.isCatchingUp() || host.isRefused()) {
             return Fitness.UNFIT;
         }
         return host.isDiskSlow() ? Fitness.SLOW : Fitness.FIT;

@@ -176,7 +176,7 @@ public final class Leader {
         if (now >= handOverDeadline) {
             successor = Replica.NOBODY;
         }
-        if (state.host.isFitToLead()) {
+        if (state.host.isFitToLead() && !state.host.isRefused()) {
             fitAt = now;
         } else if (now - fitAt >= SLOW_HEIR_TIMEOUTS * state.timing.electionMillis() || hasPromptHeir()) {
             handOverToAny(log.membership().voters());

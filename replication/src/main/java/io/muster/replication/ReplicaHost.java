@@ -60,6 +60,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** Whether some peer refuses this node. It would never catch up from here, so the lead is handed on. */
+    default boolean isRefused() {
+        return false;
+    }
+
     /** Whether syncs have lately been slow. The replica is then handed the lead only for want of a better one. */
     boolean isDiskSlow();
 

@@ -146,6 +146,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isRefused() {
+        return groups.trust.isRefused();
+    }
+
+    @Override
     public boolean isFitToLead() {
         return services.condition().isFitToLead();
     }

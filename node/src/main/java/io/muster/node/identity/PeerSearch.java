@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A node that moves tells its peers. When both have moved, only a seed or a third node can bring them together. */
 final class PeerSearch {
@@ -54,7 +55,8 @@ final class PeerSearch {
         missing.removeIf(node -> contacts.of(node).history != null && !unanswered.contains(node));
         if (!missing.isEmpty() || !recognised) {
             contacts.knockAtSeeds();
-            if (map.addressOf(self.id()) instanceof String listed && !listed.equals(self.address())) {
+            String listed = map.addressOf(self.id());
+            if (listed != null && !listed.equals(self.address())) {
                 contacts.knockAtFormer(listed); // Two nodes may have swapped addresses.
             }
         }
@@ -83,8 +85,8 @@ final class PeerSearch {
                     .limit(FORMER_MEMBERS_WATCHED)
                     .forEach(member -> addresses.add(member.address()));
         }
-        addresses.removeIf(
-                address -> address.isEmpty() || (map.memberAt(address) instanceof Member member && member.isLive()));
+        addresses.remove("");
+        addresses.removeIf(address -> Stream.ofNullable(map.memberAt(address)).anyMatch(Member::isLive));
         return addresses;
     }
 

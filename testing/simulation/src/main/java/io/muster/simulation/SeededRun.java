@@ -116,6 +116,10 @@ public final class SeededRun {
                 "one process for each node",
                 () -> cluster.members().stream().map(Machine::id).distinct().count()
                         == cluster.members().size());
+        await(
+                "the exit of drained nodes",
+                () -> cluster.members().stream()
+                        .noneMatch(machine -> cluster.newestMap().hasRemoved(machine.id())));
         cluster.compareReplicas();
         if (dice.chance(0.1)) {
             if (mayGiveLargerHeaps) {

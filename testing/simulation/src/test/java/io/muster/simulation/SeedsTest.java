@@ -38,7 +38,7 @@ class SeedsTest {
                         "folder started twice",
                         "folder that was left behind started",
                         "process fenced off by another",
-                        "refused calls after two lost disks",
+                        "salvaged after two lost disks",
                         "disk vouched for",
                         "addresses swapped",
                         "addresses changed",

@@ -197,7 +197,8 @@ public final class RunningNode {
 
         @Override
         public void knockAtFormer(String address) {
-            if (cluster.findMachineAt(address) instanceof Machine to) {
+            Machine to = cluster.findMachineAt(address);
+            if (to != null) {
                 knockAt(to);
             }
         }

@@ -175,6 +175,9 @@ final class Injector {
     }
 
     private void bringBackOnceGone(Machine machine) {
+        if (cluster.newestMap().hasRemoved(machine.id()) && machine.replicas().isEmpty()) {
+            machine.abandon(); // It would stay for longer than most runs last.
+        }
         world.after(
                 100 * MILLISECOND, machine.isMember() ? () -> bringBackOnceGone(machine) : this::bringBackDrainedNodes);
     }

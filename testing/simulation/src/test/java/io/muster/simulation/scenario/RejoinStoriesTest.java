@@ -78,6 +78,24 @@ class RejoinStoriesTest extends Story {
     }
 
     @Test
+    void aPrimaryThatOnePartnerRefusesHandsOverSoThatThePartnerCanCatchUp() {
+        a.crash();
+        Machine stray = cluster.copyToNewMachine(a);
+        Cut sides = network.drop(around(stray, c));
+        stray.start();
+        a.start();
+        world.runFor(4 * SECOND);
+        stray.abandon();
+        cluster.operator().join();
+        within(MINUTE, () -> cluster.newestMap().groups().size() > 3);
+
+        sides.heal();
+
+        untilHealthy();
+        assertThat(firstEpochOf(a)).isPositive();
+    }
+
+    @Test
     void theOldMachinesOfAClusterThatHasMovedServeNothingAfterAReboot() {
         List<Machine> old = cluster.members();
         old.forEach(Machine::abandon);
