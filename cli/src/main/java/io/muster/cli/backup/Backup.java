@@ -56,7 +56,7 @@ final class Backup implements AutoCloseable {
         groups.forEach(group -> sources.put(group.start(), connectToPrimary(group.start())));
         ranges.change(groups, "resume", -id); // Not its own id, or a late copy could end the pause.
         try (BackupFile.Writer writer =
-                new BackupFile.Writer(file, muster.clusterId().orElseThrow() + "/" + id)) {
+                new BackupFile.Writer(file, new Label(muster.clusterId().orElseThrow(), String.valueOf(id)))) {
             Instant began = Instant.now();
             Instant instant = freeze(ranges, groups);
             Duration pause = Duration.between(began, Instant.now());

@@ -22,7 +22,9 @@ public final class BackupCommand implements Callable<Integer> {
     private static final int ATTEMPTS = 5;
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofSeconds(2);
 
-    @Parameters(paramLabel = "FILE", description = "Replaced only once the new backup is whole.")
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Replaced once the new backup is whole, unless it is another cluster's.")
     private Path file = Path.of("");
 
     @Mixin
@@ -34,6 +36,7 @@ public final class BackupCommand implements Callable<Integer> {
             throw CommandFailure.refused(file + " is not a regular file");
         }
         try (Muster muster = cluster.client().deadline(Duration.ofSeconds(10)).connect()) {
+            new Label(muster.clusterId().orElseThrow(), "").requireMayReplace(file);
             Backup.Taken taken = take(muster);
             System.out.printf(
                     "Backed up %d objects as of %s to %s (%d bytes). Changes were paused for %d ms.%n",

@@ -29,6 +29,7 @@ import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk: a magic line, the format's number, a label, and then frames. A frame is a group's id, a length, a
@@ -54,7 +55,7 @@ final class BackupFile {
         private final CRC32C checksum = new CRC32C();
         private final DataOutputStream out;
 
-        Writer(Path file, String label) throws IOException {
+        Writer(Path file, Label label) throws IOException {
             this.file = file.toAbsolutePath();
             partial = Files.createTempFile(
                     Objects.requireNonNull(this.file.getParent()).toRealPath(), file.getFileName() + ".", ".partial");
@@ -64,7 +65,7 @@ final class BackupFile {
                     new CheckedOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)), checksum));
             out.write(MAGIC);
             out.writeInt(FORMAT);
-            out.writeUTF(label);
+            out.writeUTF(label.toString());
         }
 
         synchronized void write(int group, byte[] slice) throws IOException {
@@ -91,6 +92,19 @@ final class BackupFile {
         public void close() throws IOException {
             channel.close();
             Files.deleteIfExists(partial);
+        }
+    }
+
+    /** Null if the file does not begin as a backup does. */
+    static @Nullable String labelOf(Path file) throws IOException {
+        try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
+            if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
+                return null;
+            }
+            in.readInt();
+            return new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
+        } catch (EOFException _) {
+            return null;
         }
     }
 

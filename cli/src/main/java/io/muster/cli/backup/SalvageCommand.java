@@ -80,7 +80,9 @@ public final class SalvageCommand implements Callable<Integer> {
     }
 
     private void write(Salvage salvage) throws IOException {
-        try (BackupFile.Writer writer = new BackupFile.Writer(file, salvage.clusterId() + "/" + UUID.randomUUID())) {
+        Label label = Label.salvaged(salvage.clusterId(), UUID.randomUUID().toString());
+        label.requireMayReplace(file);
+        try (BackupFile.Writer writer = new BackupFile.Writer(file, label)) {
             Findings findings = salvage.writeTo(state -> {
                 GroupState.Image image = state.freeze();
                 for (byte[] chunk = image.nextChunk(); chunk != null; chunk = image.nextChunk()) {

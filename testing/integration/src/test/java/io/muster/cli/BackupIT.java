@@ -113,7 +113,18 @@ class BackupIT {
             new Ranges(muster).changeAsync(0, Slots.COUNT, "pause", 1).join();
             assertThat(muster.counter("ada").getAndIncrement()).isEqualTo(2);
             runManual(cluster, "restore").fails(1, "not empty");
+            cluster.node(0).kill();
+            shellOf(cluster).run("salvage", file, cluster.node(0).data()).fails(1, "is a whole backup");
         }
+    }
+
+    @Test
+    void anotherClustersBackupIsNotReplaced() throws Exception {
+        long size = Files.size(file);
+        try (LocalCluster empty = LocalCluster.create(folder.resolve("empty"), 1)) {
+            runManual(empty, "backup").fails(1, "a backup of another cluster");
+        }
+        assertThat(file).hasSize(size);
     }
 
     @AfterAll
