@@ -50,7 +50,7 @@ final class Group implements GroupState {
         this.gate = gate;
         clocks = namespaces.clocks;
         host = new ObjectHost(clocks, namespaces.images);
-        known = new KnownCalls(namespaces);
+        known = new KnownCalls(namespaces, host.account);
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
         ownCalls = new OwnCalls(types, namespaces, host);

@@ -18,6 +18,16 @@ final class SharedNumbers {
         return call.kind() == CallHeader.POSITIONAL || call.kind() == CallHeader.NAMED;
     }
 
+    /**
+     * A rerun's first call goes where its first run's did, and so meets the old records. One that resumed from an old
+     * checkpoint says so itself, by a floor with an ordinal.
+     */
+    static boolean isRerunOfVersion1(Clients clients, CallView call) {
+        return call.kind() == CallHeader.POSITIONAL
+                && oldNumber(call) > 0
+                && (call.floor() > 1 || oldClient(clients, call) != null);
+    }
+
     /** The client that has the call's record, which is then copied out. */
     static @Nullable Client findRecord(Clients clients, Envelope envelope, CallRecord found) {
         CallView call = envelope.call();

@@ -110,10 +110,23 @@ class PositionsTest {
     }
 
     @Test
-    void aWorkerThatWasHalfDoneInVersion1GoesOnIfItIsInStep() {
+    void aWorkerThatWasHalfDoneInVersion1IsRefusedBeforeItWrites() {
+        group.call(Caller.namedInVersion1("ada", 1).add("c"));
+        group = group.restored();
+        assertThat(group.call(change(1, 1).add("c"))).isEqualTo(Status.EXPIRED);
+        assertThat(group.call(change(2, 1).add("new"))).isEqualTo(Status.EXPIRED);
+        Caller resumedElsewhere = Caller.at("bob", new Position(9, 9, 9, 1, 0, 0));
+        assertThat(group.call(resumedElsewhere.add("new"))).isEqualTo(Status.EXPIRED);
+        assertThat(group.counter("new")).isEqualTo(0L);
+        assertThat(group.call(Caller.named("ada", 1).add("c"))).isEqualTo(1L);
+    }
+
+    @Test
+    void inALogOfVersion2SuchAWorkerWentOnIfItWasInStep() {
         group.call(Caller.namedInVersion1("ada", 2).add("c"));
         group.call(Caller.namedInVersion1("ada", 4).add("c"));
         group = group.restored();
+        group.state.allow(Room.UNLIMITED.asVersion2());
         assertThat(group.call(change(1, 2, 1).add("c"))).isEqualTo(1L);
         assertThat(group.call(change(2, 4, 2).add("c"))).isEqualTo(2L);
         assertThat(group.call(Caller.named("ada", 4).add("c"))).isEqualTo(2L);
@@ -121,7 +134,8 @@ class PositionsTest {
     }
 
     @Test
-    void aWorkerThatWasHalfDoneInVersion1IsRefusedIfItsReadsDiffer() {
+    void inALogOfVersion2SuchAWorkerWasRefusedIfItsReadsDiffered() {
+        group.state.allow(Room.UNLIMITED.asVersion2());
         group.call(Caller.namedInVersion1("ada", 2).floor(2).add("c"));
         assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(change(1, 3, 1).add("c"))).isEqualTo(Status.EXPIRED);

@@ -41,6 +41,11 @@ final class RecordedCalls {
     private final List<String> transcript = new ArrayList<>();
     private Muster caller;
 
+    /** While a named client asks for its old results: the number that version 0.1.0 gave its last call. Otherwise -1. */
+    private long number = -1;
+
+    private boolean asking;
+
     private RecordedCalls(String addresses, String namespace) {
         this.addresses = addresses;
         this.namespace = namespace;
@@ -56,11 +61,12 @@ final class RecordedCalls {
         System.exit(0); // The waits stay open.
     }
 
-    /** Runs the named clients again, reads every object, and ends the waits. */
+    /** Asks for the named clients' results by their numbers, reads every object, and ends the waits. */
     static List<String> question(String addresses) {
         List<String> answers = new ArrayList<>();
         for (String namespace : NAMESPACES) {
             RecordedCalls calls = new RecordedCalls(addresses, namespace);
+            calls.asking = true;
             calls.runNamedClients();
             calls.as(null, calls::readEverything);
             calls.endWaits();
@@ -115,12 +121,16 @@ final class RecordedCalls {
         call("map", "n", "size");
         call("counter", "gone", "add", 1);
         call("counter", "gone", "delete");
-        note(
-                "chain",
-                () -> caller.chain(next -> {
-                    var _ = next.callAsync("counter", "n", "add", 100);
-                    return next.callAsync("counter", "chained", "add", 2);
-                }));
+        note("chain", () -> {
+            if (asking) {
+                next().call("counter", "n", "add", 100);
+                return next().call("counter", "chained", "add", 2);
+            }
+            return caller.chain(next -> {
+                var _ = next.callAsync("counter", "n", "add", 100);
+                return next.callAsync("counter", "chained", "add", 2);
+            });
+        });
         note("sequence 1000", () -> caller.withSequence(1000).call("counter", "n", "add", 1000));
     }
 
@@ -186,7 +196,7 @@ final class RecordedCalls {
         call("barrier", "numbered", "await", 1, 0, 0);
         call("barrier", "numbered", "abort", "enough");
         call("barrier", "numbered", "await", 1, 0, 1);
-        note("wait limit", () -> caller.withWaitLimit(Duration.ofMillis(20)).await("barrier", "empty", "await", 2));
+        note("wait limit", () -> next().withWaitLimit(Duration.ofMillis(20)).await("barrier", "empty", "await", 2));
         call("semaphore", "busy", "init", 2);
         call("semaphore", "busy", "acquire", 1);
         call("semaphore", "busy", "acquire", 1, WEEK_MILLIS);
@@ -216,6 +226,8 @@ final class RecordedCalls {
         if (caller.resume().isEmpty()) {
             call("counter", "saved", "add", 1);
             caller.checkpoint("half".getBytes(UTF_8));
+        } else {
+            number = 2;
         }
         call("counter", "saved", "add", 10);
         note("step", () -> caller.step("report").call("counter", "saved", "add", 100));
@@ -259,7 +271,7 @@ final class RecordedCalls {
                     (String) wait.get(1),
                     () -> note(
                             text(wait),
-                            () -> begin(caller.withWaitLimit(Duration.ofMillis(200)), wait)
+                            () -> begin(next().withWaitLimit(Duration.ofMillis(200)), wait)
                                     .exceptionally(failure -> ((DidNotHappenException) failure).status())
                                     .join()));
         }
@@ -281,12 +293,17 @@ final class RecordedCalls {
     private void as(String name, Runnable calls) {
         try (Muster muster = connect(name)) {
             caller = muster;
+            number = asking && name != null ? 0 : -1;
             calls.run();
         }
     }
 
     private void call(String type, String name, String method, Object... arguments) {
-        note(type + " " + name + " " + method, () -> caller.call(type, name, method, arguments));
+        note(type + " " + name + " " + method, () -> next().call(type, name, method, arguments));
+    }
+
+    private Muster next() {
+        return number < 0 ? caller : caller.withSequence(++number);
     }
 
     private void note(String what, Supplier<Object> call) {

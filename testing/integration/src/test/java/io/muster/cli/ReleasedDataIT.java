@@ -1,6 +1,7 @@
 package io.muster.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.JvmFlags;
 import io.muster.cli.local.LocalCluster;
@@ -85,7 +86,8 @@ class ReleasedDataIT {
                 Muster night = clientOf(node).namespace("night").connect();
                 Muster ada = clientOf(node).clientName("ada").connect();
                 Muster bob = clientOf(node).clientName("bob").connect()) {
-            assertThat(ada.call("counter", "trees", "add", 41)).isEqualTo(41L);
+            assertThat(ada.withSequence(1).call("counter", "trees", "add", 41)).isEqualTo(41L);
+            assertThatThrownBy(() -> ada.call("counter", "trees", "add", 41)).hasMessageContaining("release 0.1.0");
             assertThat(muster.counter("trees").get()).isEqualTo(42);
             assertThat(night.counter("trees").get()).isEqualTo(5);
             assertThat(muster.map("stats").getLongs("root")).containsExactly(11, 22, 33);
@@ -94,7 +96,7 @@ class ReleasedDataIT {
             assertThat(muster.read("queue", "work", "peek")).isEqualTo(7L);
             assertThat(muster.read("semaphore", "slots", "available")).isEqualTo(1L);
             assertThat(muster.barrier("step", 2).await()).isZero();
-            assertThat(bob.barrier("step", 2).await()).isZero();
+            assertThat(bob.withSequence(1).barrier("step", 2).await()).isZero();
         } finally {
             node.kill();
             FileDisk.removeMark(node.data());
