@@ -7,6 +7,7 @@ import io.muster.client.RunToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -32,7 +33,11 @@ final class Tokens {
 
     private final List<String> tokens;
 
-    private Tokens(List<String> tokens) {
+    /** Changes when the file is replaced whole, by a rename or a link, and not when it is written in place. */
+    private final String fileIdentity;
+
+    private Tokens(List<String> tokens, String fileIdentity) {
+        this.fileIdentity = fileIdentity;
         this.tokens = tokens;
     }
 
@@ -49,6 +54,8 @@ final class Tokens {
      */
     static Tokens read(Path file, @Nullable Tokens inUse) throws IOException, GeneralSecurityException {
         String text = Files.readString(file).replace(BYTE_ORDER_MARK, "");
+        String identity = file.toRealPath() + " "
+                + Files.readAttributes(file, BasicFileAttributes.class).fileKey();
         List<String> lines = text.lines().toList();
         List<String> tokens = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
@@ -65,7 +72,7 @@ final class Tokens {
                                 .formatted(i + 1, file.getFileName(), MIN_LENGTH, MAX_LENGTH));
             }
             boolean mayBeCut = i == lines.size() - 1 && text.endsWith(token) && token.length() < 2 * RANDOM_BYTES;
-            if (mayBeCut && inUse != null && !inUse.contain(token)) {
+            if (mayBeCut && inUse != null && inUse.fileIdentity.equals(identity) && !inUse.contain(token)) {
                 throw new GeneralSecurityException(
                         "the last line of " + file.getFileName() + " may be half written: end it with a line break");
             }
@@ -74,7 +81,7 @@ final class Tokens {
         if (tokens.isEmpty()) {
             throw new GeneralSecurityException(file.getFileName() + " must hold tokens, one on each line");
         }
-        return new Tokens(tokens);
+        return new Tokens(tokens, identity);
     }
 
     /** Its time depends on the length of the offer, and not on how much of it is right. */
@@ -89,9 +96,11 @@ final class Tokens {
 
     /** Whether the offer is the run token that one of these tokens makes for the namespace. */
     boolean signed(String offer, Namespace run) {
-        return new Tokens(tokens.stream()
-                        .map(token -> RunToken.derive(token, run))
-                        .toList())
+        return new Tokens(
+                        tokens.stream()
+                                .map(token -> RunToken.derive(token, run))
+                                .toList(),
+                        fileIdentity)
                 .contain(offer);
     }
 

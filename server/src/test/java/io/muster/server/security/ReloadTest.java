@@ -8,6 +8,7 @@ import io.muster.node.relay.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -66,6 +67,16 @@ class ReloadTest {
         write("worker.tokens", NEXT.substring(0, 20) + "\n");
         settle();
         assertThat(security.roleOf(NEXT.substring(0, 20))).isNotNull();
+    }
+
+    @Test
+    void aFileThatIsReplacedWholeNeedsNoLineBreak() throws IOException {
+        write("next", "the-workers-next-token");
+        Files.move(
+                folder.node().resolve("next"), folder.node().resolve("worker.tokens"), StandardCopyOption.ATOMIC_MOVE);
+        settle();
+        assertThat(security.roleOf("the-workers-next-token")).isNotNull();
+        assertThat(security.roleOf(first)).isNull();
     }
 
     @Test
