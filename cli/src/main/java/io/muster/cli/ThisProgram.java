@@ -8,7 +8,9 @@ public final class ThisProgram {
     public static final String JAVA =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-    /** The one jar that holds all of Muster. */
+    public static final String MAIN_CLASS = "io.muster.cli.MusterCommand";
+
+    /** The one jar that holds all that a node needs. */
     public static final Path JAR = Path.of(URI.create(ThisProgram.class
             .getProtectionDomain()
             .getCodeSource()

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,6 @@ public final class ClusterMap {
 
     private static final int FORMAT = 1;
     private static final String ID_SEPARATOR = ":";
-    private static final int FOUNDING_GROUPS_PER_NODE = 4;
     private static final int IDS_SKIPPED_AT_RENEWAL = 1000;
 
     /**
@@ -56,24 +54,6 @@ public final class ClusterMap {
         this.header = header;
         this.members = Collections.unmodifiableList(members);
         this.groups = Collections.unmodifiableList(groups);
-    }
-
-    /** A new cluster's first map. Founders who name the same members, in any order, get the same map. */
-    public static ClusterMap genesis(String clusterId, List<Member> founders) {
-        List<Member> members = admitted(founders);
-        int count = members.size() * FOUNDING_GROUPS_PER_NODE;
-        List<List<Integer>> owners = IntStream.range(0, count)
-                .mapToObj(group -> List.of(members.get(group % members.size()).id()))
-                .toList();
-        Draft draft = new Draft(genesis(clusterId, members, owners, owners.getFirst()));
-        while (!draft.advance()) {
-            // Nothing else runs yet, so there is no need to pause between steps.
-        }
-        return genesis(
-                clusterId,
-                members,
-                IntStream.range(0, count).mapToObj(draft::nodesOf).toList(),
-                draft.nodesOf(count));
     }
 
     /** A first map with equal ranges on the given voters. The planner leaves it alone until the members change. */

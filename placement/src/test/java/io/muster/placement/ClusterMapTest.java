@@ -17,9 +17,9 @@ class ClusterMapTest {
         List<Member> founders =
                 IntStream.range(0, 7).mapToObj(id -> Layouts.member(id, 3)).toList();
 
-        assertThat(ClusterMap.genesis("c", founders.reversed()).encode())
-                .isEqualTo(ClusterMap.genesis("c", founders).encode());
-        assertThatThrownBy(() -> ClusterMap.genesis("c", List.of(founders.getFirst(), founders.getFirst())))
+        assertThat(Genesis.plan("c", founders.reversed()).encode())
+                .isEqualTo(Genesis.plan("c", founders).encode());
+        assertThatThrownBy(() -> Genesis.plan("c", List.of(founders.getFirst(), founders.getFirst())))
                 .isInstanceOf(IllegalArgumentException.class);
     }
 
@@ -49,7 +49,7 @@ class ClusterMapTest {
     void m6_staleForeignAndGappedChangesAreIgnored() {
         ClusterMap first = Layouts.founded(3, 0);
         IdealCluster ours = new IdealCluster(first);
-        IdealCluster theirs = new IdealCluster(ClusterMap.genesis("other", first.members()));
+        IdealCluster theirs = new IdealCluster(Genesis.plan("other", first.members()));
         ours.join(2, 0);
         theirs.join(2, 0);
 

@@ -17,7 +17,7 @@ final class Layouts {
     }
 
     static ClusterMap founded(int nodes, int zones) {
-        return ClusterMap.genesis(
+        return Genesis.plan(
                 "test",
                 IntStream.range(0, nodes).mapToObj(id -> member(id, zones)).toList());
     }

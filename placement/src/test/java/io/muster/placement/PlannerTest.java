@@ -142,7 +142,7 @@ class PlannerTest {
     @ParameterizedTest
     @CsvSource({"1,1", "2,2", "3,3", "4,3"})
     void m7_replicasShareAMachineOnlyWhenTheyMust(int machines, int expected) {
-        ClusterMap map = ClusterMap.genesis(
+        ClusterMap map = Genesis.plan(
                 "test",
                 IntStream.range(0, 12)
                         .mapToObj(id -> Member.of(id, "node-" + id, "", "", "", "machine-" + id * machines / 12))

@@ -3,6 +3,7 @@ package io.muster.server;
 import io.muster.node.Seat;
 import io.muster.node.identity.Founder;
 import io.muster.placement.ClusterMap;
+import io.muster.placement.Genesis;
 import io.muster.placement.Member;
 import io.muster.server.net.Address;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class Founding {
         List<Whereabouts> sorted = founders.stream()
                 .sorted(Comparator.comparing(Whereabouts::address, byHostThenPort))
                 .toList();
-        map = ClusterMap.genesis(
+        map = Genesis.plan(
                 clusterId,
                 IntStream.range(0, sorted.size())
                         .mapToObj(id -> sorted.get(id).asMember(id, null))

@@ -1,7 +1,6 @@
 package io.muster.cli.local;
 
 import io.muster.cli.CommandFailure;
-import io.muster.cli.MusterCommand;
 import io.muster.cli.Patience;
 import io.muster.cli.ThisProgram;
 import io.muster.server.net.Address;
@@ -137,7 +136,7 @@ public final class NodeProcess {
         command.addAll(pinning);
         command.add(ThisProgram.JAVA);
         command.addAll(jvmFlags);
-        command.addAll(List.of(MusterCommand.class.getName(), "node", dataFlag(), "--listen=" + address));
+        command.addAll(List.of(ThisProgram.MAIN_CLASS, "node", dataFlag(), "--listen=" + address));
         command.addAll(nodeFlags);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(folder.toFile())

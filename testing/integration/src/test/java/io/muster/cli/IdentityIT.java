@@ -7,7 +7,7 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.node.Seat;
-import io.muster.placement.ClusterMap;
+import io.muster.placement.Genesis;
 import io.muster.placement.Member;
 import io.muster.storage.FileDisk;
 import io.muster.storage.LogStore;
@@ -189,7 +189,7 @@ class IdentityIT extends LocalClusterFixture {
             StoreThreads threads = new StoreThreads(tasks::add, tasks::add, tasks::add, tasks::add, Assertions::fail);
             Store store = new LogStore(disk, StoreSettings.defaults(), threads, new SplittableRandom());
             store.load();
-            new Seat(0, ClusterMap.genesis("forest", List.of(Member.of(0, address, "", "", "", "")))).found(store);
+            new Seat(0, Genesis.plan("forest", List.of(Member.of(0, address, "", "", "", "")))).found(store);
             store.flush();
             while (store.synced() < store.written()) {
                 tasks.take().run();

@@ -7,6 +7,7 @@ import io.muster.node.NodeSettings;
 import io.muster.node.link.JunctionSettings;
 import io.muster.objects.BuiltInTypes;
 import io.muster.placement.ClusterMap;
+import io.muster.placement.Genesis;
 import io.muster.placement.HousekeepingSettings;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
@@ -179,7 +180,7 @@ public final class Setup {
         List<Member> founders =
                 IntStream.range(0, nodes).mapToObj(id -> member(id, id)).toList();
         if (groups == 0) {
-            return ClusterMap.genesis("simulated", founders);
+            return Genesis.plan("simulated", founders);
         }
         List<List<Integer>> voters = IntStream.range(0, groups)
                 .mapToObj(group -> IntStream.range(0, Math.min(replicas, nodes))
