@@ -110,3 +110,61 @@ a linearization ran out of room are left out, as one did without any bug.
 Random seeds are the weaker guard here: most of these bugs need a move, a restart and a partition in one order, and three of the
 stories were written or sharpened because a bug had gone unnoticed. In whole nodes, epochs hide the two bugs that are third and second
 from last. The last needs two processes at one address, which the simulator does not have.
+
+## Starting over takes a vote
+
+Eight of 15 failing seeds in 100,000 had one root. A stale copy started over on one peer's word, and its new history outranked every
+watermark. Any peer that missed the true process for a second accepted it, and then made the true folder start over too. `Bystanders`
+and `Rivalry` each patched one consequence. In a trial by others, a left-behind folder, one link down and one reboot left 102 of 200
+runs stuck; two local patches left 92, and a model in which only the directory grants a start-over left 2.
+
+So a refusal now destroys nothing, and `Rejoin` is the only way to start over.
+
+| Option | Verdict |
+|---|---|
+| A call to the directory, decided in its log | A state machine cannot tell whether the true process lives, so the majority would only be repeating one peer's word. And a directory of two cannot commit without the node that asks. |
+| The map fences the old folders as soon as the grant commits | A copy that is granted and then dies would have condemned the true folder for nothing. |
+| Let a folder that all its partners accept keep its trust | It would save a refill of a few milliseconds, and needs a second kind of history and a durable promise from each partner. |
+| **The directory's voters and those of each group vote directly, and the node then announces its first epoch** | Chosen. The count is the one by which `Recovery` would refill each replica, so a start-over is granted only when it can finish. |
+
+Only the chosen one was built; the others fell on paper.
+
+- **Two nodes must not start over on each other's word.** A node that votes discards the votes that it has gathered for itself.
+- **Of two live processes, the lower `Rank` stops.** Both compare the same pair, where `Rivalry` had each guess how patient to be.
+  The simulator now fails a seed in which both stop; it used to start one again.
+- **A refusal by a stray is ignored.** Old folders that have accepted each other refuse the true ones in just the same way.
+- **What failed:** a refused node that still led its groups. The partner that refused it never got the children of a split, so it could
+  not vote for them, and neither side moved (2 seeds of about 2,650). A refused node now hands its groups over.
+
+## A founder's early copy
+
+A copy from when the cluster had one node knows nobody to ask. It had been filtered out of the simulator as impossible, but it handed
+out 2 to 6 again with both peers running.
+
+No rule on messages alone can help without a timer: a lone node after a reboot, and an early copy whose peers' packets are late, have the
+same disk and hear the same silence. One must serve, so the other will. That leaves other evidence.
+
+| Option | Verdict |
+|---|---|
+| `trust-disk` after every reboot of a one-node cluster | Sound, but a container or a laptop would never come back by itself. |
+| A record outside the folder that outlives a reboot | Containers have no such place, and a machine's snapshot includes it. |
+| Listen for 1.5 s | Wrong whenever the founder boots before its peers, as after a power cut. The simulator could not draw it freely. |
+| **Record the creation time of the folder's `lock` file, and listen as well** | Chosen. A copy of the files needs no timer, and the simulator draws it under every fault. Only a snapshot of the whole disk is left to the timer. |
+
+Inode numbers were passed over, since some file systems renumber at each mount and ext4 reuses them. Where there is no creation time,
+Java gives the time of the last change, which is as steady because nothing writes that file.
+
+The listening covers any recovery with no trusted witness, so it also protects a cluster that has moved whole from its old machines. Those
+know nobody who could refuse them, so the map keeps each node's former address and its partners knock there every 400 ms. The price is up
+to 1.5 s more after a power cut.
+
+## Smaller causes
+
+| Symptom | Cause and cure |
+|---|---|
+| A child stopped at one death | A backup that had missed the split waited for every voter. Its disk was proven before the split, so it has promised nothing, and now needs only a source to copy from. |
+| `trust-disk` was refused when needed | `status` looked only at the newest voters, and recovery also waits for one whose removal is not committed. `status` now goes by whom the replicas wait for. |
+| A client knew only a founder that was drained | A removed node stays 5 s and redirects. It cannot stay for good, as scripts wait for its exit. |
+| Two nodes swapped addresses and never met | Seen once `--join` could go stale in the simulator. A moved node now knocks at its own old address. |
+| A stray copy ran on unnoticed | It reached only the true process of its own node. That one now tells its peers. |
+| Half of four voters lost, and `status` said "electing" | Seen once the simulator followed the advice. It now names the way out. |

@@ -290,6 +290,10 @@ public final class ClusterHealth {
                     + " has the only replica, and does not use a folder that was copied or moved until"
                     + " it is known to be the latest. If it is, and no node has joined since it was copied, run `muster"
                     + " trust-disk " + addresses(unproven) + "`. Otherwise start the other nodes.";
+        } else if (2 * missing == voters.size()) {
+            advice = addresses(lost)
+                    + " lost data, and can be refilled only while all the nodes in this group run and the"
+                    + " other stuck groups have been seen to. If that cannot be done, " + SALVAGE + ".";
         } else {
             advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
                     + " and the network between them.";

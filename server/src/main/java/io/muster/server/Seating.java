@@ -120,9 +120,11 @@ final class Seating {
                 LOG.info("Not serving yet: {}", wait);
                 logged = wait;
             }
-            if (outcome == Founder.Outcome.TOO_LATE) {
-                List<Address> members =
-                        founder.membersOfNamesake().stream().map(Address::parse).toList();
+            // The other founders may all have left a cluster that still dials this address.
+            List<Address> members = outcome == Founder.Outcome.TOO_LATE
+                    ? founder.membersOfNamesake().stream().map(Address::parse).toList()
+                    : round % QUIET_ROUNDS == 0 ? listener.founders.callersFrom(name) : List.of();
+            if (!members.isEmpty()) {
                 Seat seat = new Joiner(settings, listener, members).joinIfAdmitted();
                 if (seat != null) {
                     seat.join(edit.folder.store());
