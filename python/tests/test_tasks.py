@@ -9,7 +9,7 @@ import pytest
 from conftest import ROOT, eventually, fails_with, output_of, python
 
 import muster
-from muster import ChainBrokenError, DidNotHappenError, Status
+from muster import DidNotHappenError, Status
 
 # Its attempts differ from every other's in their values, their keys and their objects.
 STUCK_WORKER = """
@@ -116,9 +116,9 @@ def test_a_refused_write_fails_everybody_with_its_cause(client):
             with task:
                 task.map("stats").merge("k", array("q", [1] * (task.index + 1)))
 
-    with fails_with(ChainBrokenError, Status.BAD_ARGUMENT):
+    with fails_with(DidNotHappenError, Status.ABORTED):
         work()
-    with pytest.raises(DidNotHappenError, match=r"ABORTED.*a write of task 1 was refused: .*cannot merge"):
+    with pytest.raises(DidNotHappenError, match=r"ABORTED.*a task's write to map 'stats' was refused: cannot merge"):
         client.tasks("t", 2).wait()
 
 

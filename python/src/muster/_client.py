@@ -109,6 +109,7 @@ class BaseClient(Objects[Form]):
         lease: float = 10.0,
         batch: int = 1,
         duplicates: bool = True,
+        max_attempts: int | None = None,
         holder: str | None = None,
     ) -> Tasks[Form]:
         """The tasks numbered from 0 to `count` - 1. A set is done once, so give each level or round its own name.
@@ -117,10 +118,13 @@ class BaseClient(Objects[Form]):
             lease: How many seconds a silent worker keeps its tasks. A live worker's client renews the lease.
             batch: How many tasks to claim at a time, up to 1,000. Each still finishes by itself.
             duplicates: Whether idle workers may run the slowest tasks again, before their leases have lapsed.
+            max_attempts: The set is aborted when a task has failed this many times. Default: 10.
             holder: What `status` calls this worker. Default: the client's name, or else HOST/PID.
         """
+        if max_attempts is not None and max_attempts < 1:
+            raise ValueError(f"a task needs at least one attempt, not {max_attempts}")
         holder = holder or self._session.driver().engine.settings.client_name or ""
-        terms = Terms(count, millis(lease) or 0, batch, duplicates, holder)
+        terms = Terms(count, millis(lease) or 0, batch, duplicates, max_attempts or 0, holder)
         return Tasks(self, name, terms, isinstance(self, Client))
 
     @remote

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
     from ._engine.settings import Settings
     from ._net.driver import Driver
     from ._renewals import Renewals
+    from ._task_history import Trail
     from ._wire.frames import Result
 
 #: A pool's worker unpickles a client again for each task. Its latest copies are kept, to use their connections again.
@@ -33,6 +34,7 @@ class Session:
         self._driver = driver
         self._origin = origin or os.urandom(16)
         self._renewals: Renewals | None = None
+        self.task_history: dict[int, list[Trail]] = {}
 
     def __reduce__(self) -> tuple[object, ...]:
         return copy_from, (blueprint_of(self._origin, self.driver()),)

@@ -9,7 +9,7 @@ from ._engine.request import Request
 from ._errors import DidNotHappenError, Status
 from ._handle import given
 from ._objects import Merge
-from ._task_worker import MAX_WRITES, Write, write
+from ._task_worker import MAX_WRITES, operation
 from ._typing import TYPE_CHECKING, Any, Literal, Protocol
 
 if TYPE_CHECKING:
@@ -30,7 +30,7 @@ _WAITS = {
     "queue": ("take",),
     "semaphore": ("acquire", "reacquire"),
     "allreduce": ("reduce", "total"),
-    "tasks": ("await", "join", "claim", "finish"),
+    "tasks": ("await", "claim", "finish"),
 }
 
 
@@ -59,7 +59,7 @@ class Task:
         self._pid = os.getpid()
         self._state: Literal["new", "open", "finishing", "finished", "failing", "failed"] = "new"
         self._is_last = False
-        self._writes: list[Write] = []
+        self._writes: list[bytes] = []
 
     def __repr__(self) -> str:
         return f"<muster task {self.index}>"
@@ -113,7 +113,7 @@ class Task:
             raise ValueError(f"a task's writes cannot wait, as {method} may: call it through the client")
         if len(self._writes) >= MAX_WRITES:
             raise DidNotHappenError(Status.TOO_LARGE, f"a task makes {MAX_WRITES} writes at most: use merge_all")
-        added = write(type, name, method, arguments)
+        added = operation(type, name, method, arguments)  # At once, since the body may go on to change its arrays.
         self._require_open(name)
         self._writes.append(added)
         self._require_open(name)  # Again, so that a write from another thread is either taken or refused.

@@ -90,6 +90,7 @@ class Loop:
             return
         self.resume_program()
         self._renewals.discard(self._worker)
+        self._worker.trail.give_back()
         with self._lock:
             if self._current is not None and self._current._state in ("new", "open"):
                 self._current._state = "failed"

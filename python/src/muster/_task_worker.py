@@ -4,20 +4,18 @@ from __future__ import annotations
 
 import os
 from array import array
-from collections.abc import Generator, Iterator
+from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.request import Kind, Options, Request
-from ._errors import ChainBrokenError, DidNotHappenError, MusterError, Status
+from ._errors import MusterError
+from ._task_history import Trail
 from ._typing import Any, NamedTuple
-from ._wire import frames, primitives
+from ._wire import frames
 
 MAX_WRITES = 1 << 16
-_FIRST_NUMBER_OF_ATTEMPTS = 1 << 48
-#: As number and floor of a call that only frees a finished set's records.
-_FORGET = (1 << 63) - 1
-#: More than a chained call's header takes, with the longest name.
-_HEADER_BYTES = 48 + 1024
+#: A larger attempt is staged in parts of this size, or of one write.
+_PART_BYTES = 8 << 20
 _MAX_REASON_CHARACTERS = 240
 
 
@@ -28,200 +26,141 @@ class Terms(NamedTuple):
     lease_millis: int
     batch: int
     duplicates: bool
+    #: 0 leaves the set's limit as it is.
+    max_attempts: int
     holder: str
 
 
-class Link(NamedTuple):
-    """A call of a task's chain, with the number that every attempt gives it."""
-
-    request: Request[Any]
-    number: int
-    floor: int = 0
-
-
-class Write(NamedTuple):
-    name: str
-    method: str
-    #: A map's key, an allreduce's round, or empty.
-    key: str
-    #: The order of such writes cannot matter.
-    is_sum: bool
-    request: Request[Any]
-
-
-def write(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> Write:
-    """Encodes a write at once, since the body may go on to change its arrays."""
-    key = ""
-    if type_name == "allreduce" and len(arguments) > 2:
-        key = str(arguments[2])
-    elif type_name == "map" and arguments and isinstance(arguments[0], str):
-        key = arguments[0]
-    if type_name == "map" and method in ("merge", "merge-all"):
-        is_sum = not arguments or not isinstance(arguments[-1], str) or arguments[-1] == "sum"
-    else:
-        is_sum = (type_name, method) in (("counter", "add"), ("allreduce", "contribute"))
-    return Write(name, method, key, is_sum, _encoded(type_name, name, method, *arguments))
+def operation(type_name: str, name: str, method: str, arguments: tuple[object, ...]) -> bytes:
+    return frames.operation(frames.target(type_name, name), method, arguments)
 
 
 class Worker:
-    """A task finishes in one chain: commit, its writes, and finish with perhaps a claim of the next."""
+    """A task finishes in one call, which carries its writes and perhaps a claim of the next."""
 
-    def __init__(self, name: str, terms: Terms, options: Options) -> None:
+    def __init__(self, name: str, terms: Terms, options: Options, trail: Trail) -> None:
         self.all_done = False
         #: Seconds between renewals.
         self.period = terms.lease_millis / 3000
         #: What a driver sends to wait for the whole set.
-        self.wait_operation = _encoded("tasks", name, "await", terms.count_of_tasks).operation
+        self.wait_operation = operation("tasks", name, "await", (terms.count_of_tasks,))
+        self.trail = trail
         self._name = name
         self._terms = terms
-        self._claim = (terms.holder, terms.lease_millis, terms.batch)
         self._options = options._replace(step=None, sequence=0)
-        self._id = 0
-        #: The leases and tasks that it has yet to end. Never changed in place, as renewals read it.
-        self._held: tuple[tuple[int, int], ...] = ()
-        #: The one that is ending. It is renewed but never given back, since its writes may be under way.
-        self._ending: tuple[tuple[int, int], ...] = ()
-        self._lapsed_up_to = 0
+        self._number = int.from_bytes(os.urandom(8), "little", signed=True)
+        #: Whether its last attempt succeeded.
+        self._proven = False
+        #: The tasks that it has yet to end. Never changed in place, as renewals read it.
+        self._held: tuple[int, ...] = ()
+        #: The one that is ending, which is renewed meanwhile.
+        self._ending: tuple[int, ...] = ()
+        self._grants = self._ended_grant = 0
 
     def next_index(self) -> Generator[Request[Any], Any, int | None]:
         """Returns the first task that it holds, after claiming if need be, or None if all are done."""
         while not (self.all_done or self._held):
-            if self._id:
-                self._take((yield self._request("wait", "claim", self._id, *self._claim)))
-            else:
-                nonce = int.from_bytes(os.urandom(8), "little", signed=True)
-                terms = (self._terms.count_of_tasks, nonce, self._terms.duplicates)
-                self._take((yield self._request("wait", "join", *terms, *self._claim)))
-        return None if self.all_done else self._held[0][1]
+            self._take((yield self._wait("claim", *self._claim())))
+        return None if self.all_done else self._held[0]
 
     def begin_ending(self) -> None:
         """Sets the first task aside for `finish` or `fail`, one of which must follow."""
         self._ending, self._held = self._held[:1], self._held[1:]
 
-    def finish(self, writes: list[Write], claims: bool) -> Generator[Request[Any], Any, None]:
-        ((lease, index),) = self._ending
+    def finish(self, writes: list[bytes], claims: bool) -> Generator[Request[Any], Any, None]:
+        (index,) = self._ending
         claims = claims and not self._held
-        plan, links = _numbered(index, writes)
-        number = _FIRST_NUMBER_OF_ATTEMPTS + 2 * lease
-        commit = _encoded("tasks", self._name, "commit", self._id, index, lease, plan)
-        finish = _encoded("tasks", self._name, "finish", self._id, index, *(self._claim if claims else ()))
+        parts = _parts(writes)
+        self._proven = True
+        self.trail.did(index)
+        result = False
         try:
-            # As a wait, it has no deadline for a frozen worker to wake up behind.
-            result = yield from self._send([Link(commit, number), *links, Link(finish, number + 1)], "wait")
-        except MusterError as error:
-            if error.status is Status.SUPERSEDED:
-                self.all_done = True  # Or its records would be there.
-                return
-            if isinstance(error, DidNotHappenError) and error.status is Status.FAILED:
-                return  # Another attempt came first.
-            if isinstance(error, ChainBrokenError) and error.calls_done <= len(links):
-                # The refusal is recorded, so no attempt could complete the task, and its waiters would wait for ever.
-                with suppress(MusterError):
-                    yield self.abort(f"a write of task {index} was refused: {error.message}")
+            while result is False:  # The parts were discarded while the worker was silent.
+                given = writes if len(parts) == 1 else (yield from self._stage(parts))
+                result = yield self._wait("finish", index, given, *(self._claim() if claims else ()))
+        except MusterError:
+            yield from self.fail(None)
             raise
         finally:
             self._ending = ()
-        if isinstance(result, list):
-            forget = [Link(_encoded("tasks", name, "forget"), _FORGET, _FORGET) for name in (*result, self._name)]
-            for link in forget:
-                link.request.beside_next = True
-            with suppress(MusterError):  # The records then stay until their namespace ends, which harms nothing.
-                yield from self._send(forget, "change")
-            self.all_done = True
-        elif claims:
+        if claims or result is None:
             self._take(result)
 
     def fail(self, error: str | None) -> Generator[Request[Any], Any, None]:
-        """Gives the task back. There is no error if the worker was only interrupted."""
-        ending, self._ending = self._ending, ()
+        """Gives back all its tasks. There is no error if the worker was only interrupted."""
+        ending, self._ending, self._held, self._proven = self._ending, (), (), False
         with suppress(MusterError):  # The lease then lapses, and the body's own error matters more.
-            yield self._about_leases("release", ending)
+            yield self._about_lease("release") if error is None else self._about_lease("fail", *ending, _short(error))
 
     def release(self) -> Request[Any] | None:
         """Gives back the tasks that it has not begun to end."""
         held, self._held = self._held, ()
-        return self._about_leases("release", held) if held else None
+        return self._about_lease("release") if held else None
 
     def renewal(self) -> Request[Any] | None:
-        """Any thread may ask. A worker that waits in `finish` learns only this way that its last lease has ended."""
-        held = self._ending + self._held
-        if not held or held[-1][0] <= self._lapsed_up_to:
+        """Any thread may ask. A worker that waits in `finish` learns only this way that its lease has ended."""
+        grant, held = self._grants, self._ending + self._held
+        if not held or grant == self._ended_grant:
             return None
 
-        def renewed(still_held: int) -> None:
+        def renewed(still_held: bool) -> None:
             if not still_held:
-                self._lapsed_up_to = held[-1][0]
+                self._ended_grant = grant
 
-        return self._about_leases("renew", held).then(renewed)
+        return self._about_lease("renew", array("q", held)).then(renewed)
 
     def abort(self, reason: str) -> Request[Any]:
-        return self._request("change", "abort", reason[:_MAX_REASON_CHARACTERS])
+        """Even if all tasks are done."""
+        return self._request("change", "abort", _short(reason), True)
+
+    def _claim(self) -> tuple[object, ...]:
+        terms = self._terms
+        limits = terms.duplicates, terms.max_attempts, terms.holder, terms.lease_millis, terms.batch
+        return *limits, self._proven, self.trail.hint(terms.batch)
 
     def _take(self, grant: Any) -> None:
         if grant is None:
             self.all_done = True
         else:
-            self._id, first_lease, *tasks = grant.tolist()
-            self._held = tuple(enumerate(tasks, first_lease))
+            self._held = tuple(grant.tolist())
+            self._grants += 1
+            self.trail.granted(self._terms.batch, self._held)
 
-    def _send(self, links: list[Link], kind: Kind) -> Generator[Request[Any], Any, Any]:
-        """Sends as few chains as the limits allow, and fails as one chain of all their calls would."""
-        client = primitives.name("the name of a set of tasks, with its id,", f"$tasks/{self._id:x}/{self._name}")
-        done, result = 0, None
-        for chain in _chains(links):
-            request: Request[Any] = Request(kind, self._options)
-            request.links = tuple(link.request for link in chain)
-            request.links[-1].beside_next = False
-            request.identity = "explicit"
-            request.numbering = (client, tuple((link.number, link.floor) for link in chain))
-            try:
-                result = yield request
-            except (DidNotHappenError, ChainBrokenError) as error:
-                if not done:
-                    raise
-                raise ChainBrokenError(error.status, error.message, done + getattr(error, "calls_done", 0)) from None
-            done += len(chain)
-        return result
+    def _stage(self, parts: list[list[bytes]]) -> Generator[Request[Any], Any, object]:
+        """Returns the batch's id, and then every part's receipts."""
+        batch, receipts = 0, []
+        for place, part in enumerate(parts):
+            batch, *more = (yield self._wait("stage", batch, place, part)).tolist()
+            receipts += more
+        return array("q", [batch, *receipts])
 
-    def _about_leases(self, method: str, held: tuple[tuple[int, int], ...]) -> Request[Any]:
-        request = self._request("change", method, self._id, array("q", [lease for lease, _ in held]))
-        request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then they have lapsed anyway.
+    def _wait(self, method: str, *arguments: object) -> Request[Any]:
+        """As a wait, it has no deadline for a frozen worker to wake up behind."""
+        return self._request("wait", method, self._terms.count_of_tasks, self._number, *arguments)
+
+    def _about_lease(self, method: str, *arguments: object) -> Request[Any]:
+        request = self._request("change", method, self._number, *arguments)
+        request.options = Options(deadline=self._terms.lease_millis / 1000)  # By then it has lapsed anyway.
         return request
 
     def _request(self, kind: Kind, method: str, *arguments: object) -> Request[Any]:
         """Under a generated id even from a named client, whose rerun must not be told the same."""
-        request = _encoded("tasks", self._name, method, *arguments)
-        request.kind, request.options, request.identity = kind, self._options, "generated"
+        request: Request[Any] = Request(kind, self._options, operation("tasks", self._name, method, arguments))
+        request.identity = "generated"
         return request
 
 
-def _encoded(type_name: str, name: str, method: str, *arguments: object) -> Request[Any]:
-    return Request("change", Options(), frames.operation(frames.target(type_name, name), method, arguments))
+def _short(text: str) -> str:
+    return text[:_MAX_REASON_CHARACTERS].encode(errors="replace").decode()
 
 
-def _numbered(index: int, writes: list[Write]) -> tuple[list[str], list[Link]]:
-    """Returns what attempts must agree on to finish one another's writes, and the writes.
-
-    That is every byte and the order, or one attempt's writes could be mixed with another's.
-    """
-    from hashlib import sha256
-
-    # In the Java client's order.
-    ranked = sorted(range(len(writes)), key=lambda at: [text.encode("utf-16-be") for text in writes[at][:3]])
-    plan: list[str] = []
-    for at in ranked:
-        plan += (writes[at].name, writes[at].method, f"{at}:{sha256(writes[at].request.operation).hexdigest()[:32]}")
-    for write, following in zip(writes, writes[1:]):
-        write.request.beside_next = write.is_sum and following.is_sum
-    numbers = {at: 1 + index * MAX_WRITES + rank for rank, at in enumerate(ranked)}
-    return plan, [Link(write.request, numbers[at]) for at, write in enumerate(writes)]
-
-
-def _chains(links: list[Link]) -> Iterator[list[Link]]:
-    first = size = 0
-    for place, link in enumerate(links):
-        size += len(link.request.operation) + _HEADER_BYTES
-        if place > first and (place - first == primitives.MAX_CHAIN_CALLS or size > primitives.MAX_PAYLOAD_BYTES):
-            yield links[first:place]
-            first, size = place, len(link.request.operation) + _HEADER_BYTES
-    yield links[first:]
+def _parts(writes: list[bytes]) -> list[list[bytes]]:
+    parts: list[list[bytes]] = [[]]
+    size = 0
+    for write in writes:
+        size += len(write)
+        if parts[-1] and size > _PART_BYTES:
+            parts.append([])
+            size = len(write)
+        parts[-1].append(write)
+    return parts

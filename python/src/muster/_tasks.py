@@ -9,6 +9,7 @@ from ._engine.request import Request
 from ._handle import Asyncio, Blocking, Form, Handle, given, remote
 from ._objects import SharedObject
 from ._task import Task
+from ._task_history import Trail
 from ._task_loop import Loop, require_done
 from ._task_worker import Terms, Worker
 from ._typing import TYPE_CHECKING, Any, Callable, cast
@@ -61,7 +62,7 @@ class Tasks(SharedObject[Form]):
 
     @remote
     def status(self) -> Request[dict[str, Any]]:
-        """Returns `count`, `done`, `unclaimed`, `idle` and `outstanding`."""
+        """Returns `count`, `done` and more, such as the `outstanding` tasks with their errors."""
         return self._request("read", "status")
 
     @remote
@@ -133,5 +134,7 @@ class Tasks(SharedObject[Form]):
 
     def _begin(self) -> Loop:
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"
-        worker = Worker(self.name, self._terms._replace(holder=holder), self._options)
-        return Loop(worker, cast("Session", self._runner), self._blocking)
+        session = cast("Session", self._runner)
+        trail = Trail.take(self.name, self._terms.count_of_tasks, session.task_history)
+        worker = Worker(self.name, self._terms._replace(holder=holder), self._options, trail)
+        return Loop(worker, session, self._blocking)

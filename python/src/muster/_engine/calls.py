@@ -89,7 +89,6 @@ class Call:
         #: A chain is one call with several positions. It is always sent without the operations that have succeeded.
         self.links = request.links
         self.progress = ChainProgress([link.beside_next for link in self.links]) if self.links else None
-        self.numbering = request.numbering
         #: It is held until these are settled, and holds back its followers in turn.
         self.prerequisites: list[Call] = []
         self.followers: list[Call] = []
@@ -156,8 +155,6 @@ class Call:
             identity = frames.numbered(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp) + self.nonce
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
-        elif self.numbering is not None:
-            flags, identity = frames.NAMED, frames.numbered(self.numbering[0], *self.numbering[1][place])
         elif self.positions:
             flags, identity = frames.POSITIONAL, client_name + self.positions[place]
         elif self.step is not None:

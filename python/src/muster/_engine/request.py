@@ -52,8 +52,6 @@ class Request(Generic[T]):
     progress: ChainProgress | None = None
     #: Set if it does not follow from the client and the options.
     identity: Identity | None = None
-    #: For a chain under another client's name: that name, encoded, and each call's number and floor.
-    numbering: tuple[bytes, tuple[tuple[int, int], ...]] | None = None
     deadline = NEVER
     wait_limit_at = NEVER
     done = False

@@ -2,6 +2,7 @@ package io.muster.cli;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -35,7 +36,7 @@ final class TaskProcesses implements AutoCloseable {
     private void requireNotStopping() {
         if (stopping) {
             Thread.interrupted(); // The worker still has to wait while its task is given back.
-            throw CommandFailure.refused("stopped by a signal");
+            throw new CancellationException("stopped by a signal");
         }
     }
 

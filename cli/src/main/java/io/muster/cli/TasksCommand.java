@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +46,12 @@ final class TasksCommand implements Runnable {
     @Option(names = "--batch", paramLabel = "N", description = "Claims this many tasks at a time. Default: 1.")
     private int batch = 1;
 
+    @Option(
+            names = "--max-attempts",
+            paramLabel = "N",
+            description = "Aborts the set when a task has failed N times. Default: 10.")
+    private @Nullable Integer attempts;
+
     @Option(names = "--no-duplicates", description = "Never runs a task again while its lease holds.")
     private boolean noDuplicates;
 
@@ -60,11 +67,14 @@ final class TasksCommand implements Runnable {
         try (TaskProcesses processes = new TaskProcesses();
                 Muster muster = (namespace == null ? builder : builder.namespace(namespace)).connect()) {
             Tasks tasks = muster.tasks(name, count).withLease(lease).inBatchesOf(batch);
+            tasks = attempts == null ? tasks : tasks.withMaxAttempts(attempts);
             if (program.isEmpty()) {
                 tasks.await();
             } else {
                 (noDuplicates ? tasks.withoutDuplicates() : tasks).run(task -> runProgram(task, processes));
             }
+        } catch (CancellationException e) {
+            throw CommandFailure.refused(String.valueOf(e.getMessage()));
         } catch (IllegalArgumentException e) {
             throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
         }

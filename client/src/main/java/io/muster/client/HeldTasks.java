@@ -4,47 +4,49 @@ import io.muster.client.engine.CallOptions;
 import io.muster.client.engine.Request;
 import io.muster.protocol.TaskCalls;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** The tasks of a worker's last claim that it has yet to finish. Their leases are renewed meanwhile. Thread-safe. */
+/** The tasks of a worker's last claim that it has yet to finish. Their lease is renewed meanwhile. Thread-safe. */
 final class HeldTasks {
     private static final int RENEWALS_PER_LEASE = 3;
-    private static final int FIRST_TASK = 2;
 
     private final Caller caller;
     private final String name;
+    private final long worker;
     private final Duration lease;
     private final Runnable renewal = this::renew;
 
-    /** As the cluster gave it: the set's id, the first of consecutive leases, and the tasks. */
-    private long[] grant = new long[FIRST_TASK];
-
-    private int first = FIRST_TASK;
-    private boolean lapsed;
+    private long[] tasks = {};
+    private int first;
+    private int grants;
+    private boolean leaseEnded;
     private boolean released;
 
     /** One at a time, or a slow cluster would get renewals faster than it answers them. */
     private boolean renewing;
 
-    HeldTasks(Caller caller, String name, Duration lease) {
+    HeldTasks(Caller caller, String name, long worker, Duration lease) {
         this.caller = caller.with(CallOptions.DEFAULTS);
         this.name = name;
+        this.worker = worker;
         this.lease = lease;
     }
 
     synchronized void take(long[] granted) {
-        if (released) {
+        if (released || granted.length == 0) {
             return;
         }
-        grant = granted;
-        first = FIRST_TASK;
-        lapsed = false;
+        tasks = granted;
+        first = 0;
+        grants++;
+        leaseEnded = false;
         caller.engine().heartbeats().start(renewal, lease.dividedBy(RENEWALS_PER_LEASE));
     }
 
     synchronized int size() {
-        return grant.length - first;
+        return tasks.length - first;
     }
 
     boolean isEmpty() {
@@ -52,18 +54,15 @@ final class HeldTasks {
     }
 
     synchronized int firstTask() {
-        return (int) grant[first];
-    }
-
-    synchronized long firstLease() {
-        return grant[1] + first - FIRST_TASK;
+        return (int) tasks[first];
     }
 
     synchronized void dropFirst() {
-        first = Math.min(first + 1, grant.length);
+        first = Math.min(first + 1, tasks.length);
     }
 
-    CompletableFuture<?> release() {
+    /** Gives them all back. With an error, the attempt at the first counts as failed. */
+    CompletableFuture<?> release(@Nullable String error) {
         Request<Object> release;
         synchronized (this) {
             released = true;
@@ -71,8 +70,11 @@ final class HeldTasks {
             if (isEmpty()) {
                 return CompletableFuture.completedFuture(0L);
             }
-            release = request(caller.withDeadline(lease), "release"); // After that, they have lapsed anyway.
-            first = grant.length;
+            Caller brief = caller.withDeadline(lease); // After that, it has lapsed anyway.
+            release = error == null
+                    ? request(brief, "release", worker)
+                    : request(brief, "fail", worker, firstTask(), error);
+            first = tasks.length;
         }
         caller.engine().submit(release);
         return release;
@@ -80,29 +82,27 @@ final class HeldTasks {
 
     private void renew() {
         Request<Object> renew;
-        long[] renewed;
+        int grant;
         synchronized (this) {
-            if (isEmpty() || lapsed || renewing) {
+            if (isEmpty() || leaseEnded || renewing) {
                 return;
             }
             renewing = true;
-            renew = request(caller, "renew");
-            renewed = grant;
+            renew = request(caller, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
+            grant = grants;
         }
         caller.engine().submit(renew); // Not through the caller, which would wait for room in its queue.
-        renew.whenComplete(
-                (stillHeld, failure) -> renewed(renewed, Long.valueOf(0).equals(stillHeld)));
+        renew.whenComplete((held, failure) -> renewed(grant, Boolean.FALSE.equals(held)));
     }
 
-    /** A worker that waits in {@code finish} learns only this way that its last lease has ended. */
-    private synchronized void renewed(long[] renewed, boolean noneHeld) {
+    /** A worker that waits in {@code finish} learns only this way that its lease has ended. */
+    private synchronized void renewed(int grant, boolean ended) {
         renewing = false;
-        lapsed |= noneHeld && renewed[1] == grant[1];
+        leaseEnded |= ended && grant == grants;
     }
 
-    private Request<Object> request(Caller via, String method) {
-        long[] leases = LongStream.range(firstLease(), firstLease() + size()).toArray();
-        return via.request(Request.Kind.CHANGE, Results::anything, TaskCalls.TYPE, name, method, grant[0], leases)
+    private Request<Object> request(Caller via, String method, Object... arguments) {
+        return via.request(Request.Kind.CHANGE, Results::anything, TaskCalls.TYPE, name, method, arguments)
                 .outsideProgramOrder();
     }
 }

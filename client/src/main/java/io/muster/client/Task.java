@@ -1,16 +1,15 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
-import io.muster.client.engine.NumberedCall;
+import io.muster.client.engine.Operations;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,25 +25,23 @@ public final class Task {
             "queue", Set.of("take"),
             "semaphore", Set.of("acquire", "reacquire"),
             "allreduce", Set.of("reduce", "total"),
-            "tasks", Set.of("await", "join", "claim", "finish"));
+            "tasks", Set.of("await", "claim", "finish"));
 
     private final int index;
-    private final List<Write> writes = new ArrayList<>(2);
-    private boolean ended;
+    private final Consumer<String> onLostWrite;
+    private List<byte[]> writes = new ArrayList<>(2);
+    private State state = State.OPEN;
     private boolean last;
 
-    /** The key is empty for a write that has none. */
-    private record Write(String name, String method, String key, boolean isSum, NumberedCall call) {}
+    private enum State {
+        OPEN,
+        FINISHED,
+        FAILED
+    }
 
-    /**
-     * What an attempt writes.
-     *
-     * @param plan what every attempt at the task must agree on, if they are to finish one another's writes
-     */
-    record Writes(List<String> plan, List<NumberedCall> calls) {}
-
-    Task(int index) {
+    Task(int index, Consumer<String> onLostWrite) {
         this.index = index;
+        this.onLostWrite = onLostWrite;
     }
 
     /** The task's number, from 0. */
@@ -91,70 +88,44 @@ public final class Task {
             throw new IllegalArgumentException(
                     "a task's writes cannot wait, as " + method + " may: call it through the client");
         }
-        add(new Write(
-                name,
-                method,
-                keyOf(type, arguments),
-                isSum(type, method, arguments),
-                NumberedCall.of(type, name, method, arguments)));
+        State found = add(Operations.encode(type, name, method, arguments));
+        if (found != State.OPEN) {
+            String problem = this + " wrote to " + name + " after its work had ended, so the write was lost";
+            if (found == State.FINISHED) {
+                onLostWrite.accept(problem);
+            }
+            throw new IllegalStateException(
+                    problem + ": wait for the writes in the work, or return their stage to runAsync");
+        }
     }
 
-    /** A map's key, or an allreduce's round. */
-    private static String keyOf(String type, @Nullable Object[] arguments) {
-        if (type.equals("allreduce") && arguments.length > 2) {
-            return String.valueOf(arguments[2]);
+    /** Takes the write only if it is open. */
+    private synchronized State add(byte[] write) {
+        if (state == State.OPEN) {
+            if (writes.size() == TaskCalls.MAX_WRITES) {
+                throw new DidNotHappenException(
+                        Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most: use mergeAll");
+            }
+            writes.add(write);
         }
-        return type.equals("map") && arguments.length > 0 && arguments[0] instanceof String text ? text : "";
-    }
-
-    /** The order of such writes cannot matter. */
-    private static boolean isSum(String type, String method, @Nullable Object[] arguments) {
-        return switch (type + " " + method) {
-            case "map merge", "map merge-all" ->
-                arguments.length == 0 || !(arguments[arguments.length - 1] instanceof String how) || how.equals("sum");
-            case "counter add", "allreduce contribute" -> true;
-            default -> false;
-        };
-    }
-
-    private synchronized void add(Write write) {
-        if (ended) {
-            throw new IllegalStateException("task " + index + " has ended: make its writes before its work returns");
-        }
-        if (writes.size() == TaskCalls.MAX_WRITES) {
-            throw new DidNotHappenException(
-                    Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most: use mergeAll");
-        }
-        writes.add(write);
+        return state;
     }
 
     synchronized boolean isLast() {
         return last;
     }
 
-    /** The plan holds each write's place and digest, so only an equal attempt can finish one that was cut off. */
-    synchronized Writes end() {
-        ended = true;
-        Comparator<Write> order =
-                Comparator.comparing(Write::name).thenComparing(Write::method).thenComparing(Write::key);
-        List<Integer> ranked = IntStream.range(0, writes.size())
-                .boxed()
-                .sorted(Comparator.comparing(writes::get, order))
-                .toList();
-        List<String> plan = new ArrayList<>();
-        NumberedCall[] calls = new NumberedCall[writes.size()];
-        for (int rank = 0; rank < calls.length; rank++) {
-            Write write = writes.get(ranked.get(rank));
-            plan.addAll(List.of(write.name, write.method, ranked.get(rank) + ":" + write.call.digest()));
-            calls[ranked.get(rank)] = write.call.numbered(TaskCalls.numberOfWrite(index, rank), 0);
-        }
-        for (int i = 0; i + 1 < calls.length; i++) {
-            if (writes.get(i).isSum && writes.get(i + 1).isSum) {
-                calls[i] = calls[i].besideNext();
-            }
-        }
-        writes.clear();
-        return new Writes(plan, List.of(calls));
+    /** Returns its writes, or null if it has been given up. */
+    synchronized @Nullable List<byte[]> finish() {
+        List<byte[]> made = state == State.OPEN ? writes : null;
+        state = made == null ? state : State.FINISHED;
+        writes = List.of();
+        return made;
+    }
+
+    synchronized void giveUp() {
+        state = state == State.OPEN ? State.FAILED : state;
+        writes = List.of();
     }
 
     @Override

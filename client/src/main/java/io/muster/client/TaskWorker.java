@@ -1,45 +1,59 @@
 package io.muster.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.muster.client.engine.NumberedCall;
 import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
+import io.muster.client.engine.TaskHistory;
 import io.muster.client.engine.TaskLoop;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's way through a set of tasks. Each task ends in one chain: commit, its writes, and finish with a claim of
- * the next. Its steps follow one another, on whichever thread the last one ended.
+ * One worker's way through a set of tasks. Each task ends in one call, which carries its writes and claims the next.
+ * Its steps follow one another, on whichever thread the last one ended.
  */
 final class TaskWorker {
-    private static final int MAX_REASON_CHARS = 300;
+    private static final int MAX_REASON_CHARS = 250;
+
+    /** A larger attempt is staged in parts of this size, or of one write. */
+    private static final int PART_BYTES = 8 << 20;
 
     private final Caller caller;
     private final String name;
     private final int count;
     private final Tasks.Terms terms;
     private final String holder;
+    private final long number;
     private final HeldTasks held;
     private final TaskLoop loop;
-
-    private long id;
-    private @Nullable Task current;
-    private volatile @Nullable CompletableFuture<?> underWay;
+    private final TaskHistory.Trail trail;
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicBoolean lostAWrite = new AtomicBoolean();
+
+    private long @Nullable [] hint;
+    private boolean proven;
+    private volatile @Nullable Task current;
+    private volatile @Nullable String error;
+    private volatile @Nullable CompletableFuture<?> underWay;
     private volatile boolean allDone;
 
     TaskWorker(Caller caller, String name, int count, Tasks.Terms terms) {
@@ -53,7 +67,9 @@ final class TaskWorker {
         holder = terms.holder() != null
                 ? terms.holder()
                 : caller.engine().clientName().orElseGet(ThisProcess::name);
-        held = new HeldTasks(caller, name, terms.lease());
+        number = caller.engine().nonce();
+        held = new HeldTasks(caller, name, number, terms.lease());
+        trail = caller.engine().taskHistory().take(name, count);
         loop = caller.engine().beginTasks();
     }
 
@@ -61,11 +77,17 @@ final class TaskWorker {
         try {
             loop.call(() -> {
                 for (Task task = awaitNext(); task != null; task = awaitNext()) {
-                    work.accept(task);
+                    try {
+                        work.accept(task);
+                    } catch (Throwable failure) {
+                        noteFailure(failure);
+                        throw failure;
+                    }
                 }
                 return this;
             });
         } finally {
+            caller.engine().taskHistory().giveBack(trail, count);
             stopAndWait();
         }
     }
@@ -95,14 +117,13 @@ final class TaskWorker {
     private void step(Function<Task, ? extends CompletionStage<?>> work, CompletableFuture<Void> run) {
         completedFuture(this)
                 .thenCompose(TaskWorker::next)
-                .thenCompose(task -> task == null || run.isDone()
-                        ? completedFuture(false)
-                        : loop.call(() -> work.apply(task)).thenApply(ignored -> true))
+                .thenCompose(task -> task == null || run.isDone() ? completedFuture(false) : attempt(work, task))
                 .whenComplete((worked, failure) -> {
                     if (failure == null && worked && !run.isDone()) {
                         step(work, run);
                         return;
                     }
+                    caller.engine().taskHistory().giveBack(trail, count);
                     stop(); // Before what follows the run, whose calls are in program order again.
                     if (failure != null) {
                         run.completeExceptionally(causeOf(failure));
@@ -112,7 +133,48 @@ final class TaskWorker {
                 });
     }
 
-    /** Gives back the tasks that it holds, so that others need not wait for their leases to lapse. */
+    private CompletableFuture<Boolean> attempt(Function<Task, ? extends CompletionStage<?>> work, Task task) {
+        return completedFuture(task)
+                .thenCompose(begun -> requireNonNull(loop.call(() -> work.apply(begun)), "the work returned no stage")
+                        .thenApply(TaskWorker::requireDone))
+                .whenComplete((worked, failure) -> {
+                    if (failure != null) {
+                        noteFailure(causeOf(failure));
+                    }
+                });
+    }
+
+    private static boolean requireDone(@Nullable Object result) {
+        if (result instanceof Future<?> || result instanceof CompletionStage<?>) {
+            throw new IllegalStateException("the work's stage ended with another future, but its end finishes the "
+                    + "task: wait for that one too, as thenCompose does");
+        }
+        return true;
+    }
+
+    /** An interrupt or a cancellation says nothing against the task. */
+    private void noteFailure(Throwable failure) {
+        if (!(failure instanceof CancellationException)
+                && !Thread.currentThread().isInterrupted()) {
+            error = shortened(failure.toString());
+        }
+    }
+
+    /** The task counts without that write, and an exception in a pool's thread is easily overlooked. */
+    private void onLostWrite(String problem) {
+        System.getLogger(Muster.class.getName()).log(System.Logger.Level.ERROR, "Aborting " + name + ": " + problem);
+        if (!lostAWrite.getAndSet(true)) {
+            caller.engine().submit(request(Kind.CHANGE, "abort", shortened(problem), true));
+        }
+    }
+
+    /** Valid text that fits an argument. */
+    private static String shortened(String text) {
+        return new String(
+                text.substring(0, Math.min(text.length(), MAX_REASON_CHARS)).getBytes(UTF_8), UTF_8);
+    }
+
+    /** Gives back the tasks that it holds, so that others need not wait for their lease to lapse. */
     private CompletableFuture<?> stop() {
         if (stopped.getAndSet(true)) {
             return completedFuture(this);
@@ -122,10 +184,11 @@ final class TaskWorker {
         if (request != null) {
             request.cancel(false);
         }
-        if (current != null) {
-            current.end();
+        Task task = current;
+        if (task != null) {
+            task.giveUp();
         }
-        return held.release();
+        return held.release(error);
     }
 
     private void stopAndWait() {
@@ -146,127 +209,92 @@ final class TaskWorker {
     }
 
     private CompletableFuture<@Nullable Task> begin() {
-        if (!held.isEmpty()) {
-            current = new Task(held.firstTask());
-            return completedFuture(current);
+        if (held.isEmpty()) {
+            return send(request(Kind.WAIT, "claim", withClaim(count, number))).thenCompose(this::claimed);
         }
+        current = new Task(held.firstTask(), this::onLostWrite);
+        return completedFuture(current);
+    }
+
+    private @Nullable Object[] withClaim(Object... first) {
+        hint = trail.hint(terms.batch());
+        List<@Nullable Object> arguments = new ArrayList<>(Arrays.asList(first));
         long millis = terms.lease().toMillis();
-        Request<Object> claim = id == 0
-                ? request(
-                        Kind.WAIT,
-                        "join",
-                        count,
-                        caller.engine().nonce(),
-                        terms.duplicates(),
-                        holder,
-                        millis,
-                        terms.batch())
-                : request(Kind.WAIT, "claim", id, holder, millis, terms.batch());
-        return send(claim).thenCompose(this::claimed);
+        Collections.addAll(
+                arguments, terms.duplicates(), terms.maxAttempts(), holder, millis, terms.batch(), proven, hint);
+        return arguments.toArray();
     }
 
     private CompletableFuture<@Nullable Task> claimed(@Nullable Object result) {
-        if (!(result instanceof long[] grant)) {
-            return end();
+        if (!(result instanceof long[] tasks)) {
+            allDone = true;
+            return completedFuture(null);
         }
-        id = grant[0];
-        held.take(grant);
+        trail.granted(hint, tasks);
+        held.take(tasks);
         return begin();
     }
 
     private CompletableFuture<@Nullable Task> finish(Task task) {
+        List<byte[]> writes = task.finish();
+        if (writes == null) {
+            return failedFuture(new CancellationException());
+        }
         boolean claims = held.size() == 1 && !task.isLast();
-        Task.Writes writes = task.end();
-        long lease = held.firstLease();
-        List<NumberedCall> calls = new ArrayList<>(writes.calls().size() + 2);
-        calls.add(own("commit", id, task.index(), lease, writes.plan()).numbered(TaskCalls.numberOfCommit(lease), 0));
-        calls.addAll(writes.calls());
-        NumberedCall finish = claims
-                ? own("finish", id, task.index(), holder, terms.lease().toMillis(), terms.batch())
-                : own("finish", id, task.index());
-        calls.add(finish.numbered(TaskCalls.numberOfFinish(lease), 0));
-        // As a wait, it has no deadline for a frozen worker to wake up behind.
-        return sendChains(NumberedCall.chains(calls), 0, Kind.WAIT)
-                .handle((result, failure) -> {
-                    held.dropFirst(); // Never given back, since its writes may still be under way.
-                    if (failure != null) {
-                        return failed(task, calls.size(), causeOf(failure));
-                    }
-                    return result instanceof List<?> written ? forget(written) : claims ? claimed(result) : after(task);
+        proven = true;
+        trail.did(task.index());
+        return submit(task.index(), partsOf(writes), claims).thenCompose(result -> {
+            held.dropFirst();
+            if (claims || result == null) {
+                return claimed(result);
+            }
+            return task.isLast() ? completedFuture(null) : begin();
+        });
+    }
+
+    private static List<List<byte[]>> partsOf(List<byte[]> writes) {
+        List<List<byte[]>> parts = new ArrayList<>(1);
+        int from = 0;
+        long bytes = 0;
+        for (int i = 0; i < writes.size(); bytes += writes.get(i++).length) {
+            if (i > from && bytes + writes.get(i).length > PART_BYTES) {
+                parts.add(writes.subList(from, i));
+                from = i;
+                bytes = 0;
+            }
+        }
+        parts.add(writes.subList(from, writes.size()));
+        return parts;
+    }
+
+    /** These calls are waits, so they have no deadline for a frozen worker to wake up behind. */
+    private CompletableFuture<Object> submit(int task, List<List<byte[]>> parts, boolean claims) {
+        CompletableFuture<?> writes = parts.size() == 1 ? completedFuture(parts.get(0)) : stage(parts, 0, new long[1]);
+        return writes.thenCompose(given -> {
+                    Object[] attempt = {count, number, task, given};
+                    return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt));
                 })
-                .thenCompose(following -> following);
+                // The parts were discarded while the worker was silent.
+                .thenCompose(
+                        result -> Boolean.FALSE.equals(result) ? submit(task, parts, claims) : completedFuture(result));
     }
 
-    private CompletableFuture<@Nullable Task> end() {
-        allDone = true;
-        return completedFuture(null);
-    }
-
-    private CompletableFuture<@Nullable Task> after(Task task) {
-        return task.isLast() ? completedFuture(null) : begin();
-    }
-
-    private CompletableFuture<@Nullable Task> failed(Task task, int calls, Throwable failure) {
-        if (!(failure instanceof MusterException refusal)) {
-            return failedFuture(failure);
+    /** Gives the batch's id, and then every part's receipts. */
+    private CompletableFuture<long[]> stage(List<List<byte[]>> parts, int part, long[] staged) {
+        if (part == parts.size()) {
+            return completedFuture(staged);
         }
-        if (refusal.status() == Status.SUPERSEDED) {
-            return end(); // The records are gone, so all tasks are done.
-        }
-        if (refusal instanceof DidNotHappenException && refusal.status() == Status.FAILED) {
-            return after(task); // Another attempt came first.
-        }
-        if (!(refusal instanceof ChainBrokenException broken) || broken.callsDone() == calls - 1) {
-            return failedFuture(failure);
-        }
-        // The refusal is recorded, so no attempt could complete the task, and its waiters would wait for ever.
-        String reason = "a write of " + task + " was refused: " + refusal.getMessage();
-        return send(request(Kind.CHANGE, "abort", reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS))))
-                .handle((woken, ignored) -> failure)
-                .thenCompose(CompletableFuture::failedFuture);
+        return send(request(Kind.WAIT, "stage", count, number, staged[0], part, parts.get(part)))
+                .thenCompose(result -> {
+                    long[] more = (long[]) result;
+                    long[] all = LongStream.concat(
+                                    Arrays.stream(more), Arrays.stream(staged).skip(1))
+                            .toArray();
+                    return stage(parts, part + 1, all);
+                });
     }
 
-    /** Frees the set's records. If this fails they stay until their namespace ends, which harms nothing. */
-    private CompletableFuture<@Nullable Task> forget(List<?> written) {
-        allDone = true;
-        List<NumberedCall> calls = new ArrayList<>();
-        for (Object object : written) {
-            calls.add(NumberedCall.of(TaskCalls.TYPE, (String) object, "forget"));
-        }
-        calls.add(own("forget"));
-        calls.replaceAll(
-                call -> call.numbered(TaskCalls.FORGET, TaskCalls.FORGET).besideNext());
-        return sendChains(NumberedCall.chains(calls), 0, Kind.CHANGE).handle((result, failure) -> null);
-    }
-
-    /** Sends chains one after another, and fails as one chain of all their calls would. */
-    private CompletableFuture<Object> sendChains(List<List<NumberedCall>> chains, int callsDone, Kind kind) {
-        List<NumberedCall> calls = chains.get(0);
-        boolean last = chains.size() == 1;
-        CompletableFuture<Object> sent =
-                send(Request.chain(caller.engine(), caller.options(), kind, TaskCalls.clientName(id, name), calls));
-        if (callsDone > 0) {
-            sent = sent.exceptionallyCompose(failure -> failedFuture(brokenAfter(callsDone, causeOf(failure))));
-        }
-        return last
-                ? sent
-                : sent.thenCompose(
-                        ignored -> sendChains(chains.subList(1, chains.size()), callsDone + calls.size(), kind));
-    }
-
-    private static Throwable brokenAfter(int callsDone, Throwable failure) {
-        if (failure instanceof ChainBrokenException broken
-                && broken.getCause() instanceof DidNotHappenException cause) {
-            return new ChainBrokenException(callsDone + broken.callsDone(), cause);
-        }
-        return failure instanceof DidNotHappenException cause ? new ChainBrokenException(callsDone, cause) : failure;
-    }
-
-    private NumberedCall own(String method, Object... arguments) {
-        return NumberedCall.of(TaskCalls.TYPE, name, method, arguments);
-    }
-
-    private Request<Object> request(Kind kind, String method, Object... arguments) {
+    private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {
         return caller.request(kind, Results::anything, TaskCalls.TYPE, name, method, arguments)
                 .outsideProgramOrder();
     }

@@ -21,13 +21,14 @@ public final class Tasks extends SharedObject {
     private final int count;
     private final Terms terms;
 
-    /** How a worker takes tasks. Without a holder, it goes by its client's name or else by its process. */
+    /** How a worker takes tasks. Without a holder, it goes by its client's name or its process. 0 attempts leaves the set's limit alone. */
     record Terms(
             Duration lease,
             int batch,
             boolean duplicates,
+            int maxAttempts,
             @Nullable String holder) {
-        static final Terms DEFAULTS = new Terms(Duration.ofSeconds(10), 1, true, null);
+        static final Terms DEFAULTS = new Terms(Duration.ofSeconds(10), 1, true, 0, null);
     }
 
     Tasks(Caller caller, String name, int count, Terms terms) {
@@ -38,22 +39,30 @@ public final class Tasks extends SharedObject {
 
     /** How long a silent worker keeps its tasks, 10 seconds by default. A live worker's client renews the lease. */
     public Tasks withLease(Duration lease) {
-        return with(new Terms(lease, terms.batch, terms.duplicates, terms.holder));
+        return with(new Terms(lease, terms.batch, terms.duplicates, terms.maxAttempts, terms.holder));
     }
 
     /** Claims up to this many tasks at a time, from 1 to 1,000. Each still finishes by itself. */
     public Tasks inBatchesOf(int batch) {
-        return with(new Terms(terms.lease, batch, terms.duplicates, terms.holder));
+        return with(new Terms(terms.lease, batch, terms.duplicates, terms.maxAttempts, terms.holder));
     }
 
     /** Once this worker has joined, a task goes to a second worker only if its lease has lapsed. */
     public Tasks withoutDuplicates() {
-        return with(new Terms(terms.lease, terms.batch, false, terms.holder));
+        return with(new Terms(terms.lease, terms.batch, false, terms.maxAttempts, terms.holder));
+    }
+
+    /** Aborts the set once a task has failed this many times, from 1 to 1,000. The default is 10. */
+    public Tasks withMaxAttempts(int attempts) {
+        if (attempts < 1) {
+            throw new IllegalArgumentException("a task needs at least one attempt, not " + attempts);
+        }
+        return with(new Terms(terms.lease, terms.batch, terms.duplicates, attempts, terms.holder));
     }
 
     /** What {@link #status()} calls this worker. The default is the client's name, or else HOST/PID. */
     public Tasks heldBy(String holder) {
-        return with(new Terms(terms.lease, terms.batch, terms.duplicates, holder));
+        return with(new Terms(terms.lease, terms.batch, terms.duplicates, terms.maxAttempts, holder));
     }
 
     private Tasks with(Terms changed) {
@@ -62,7 +71,8 @@ public final class Tasks extends SharedObject {
 
     /**
      * Does tasks on this thread, one after another, until all are done or one calls {@link Task#leave()}. If the work
-     * throws, its task's writes are dropped, the task goes back to be claimed, and this throws the same.
+     * throws, the attempt has failed: its writes are dropped, the task goes to another worker, and this throws the same.
+     * Returning finishes the task, so a write that comes after that is lost, and aborts the set.
      */
     public void run(Consumer<Task> work) {
         caller.checkMayBlock();
@@ -92,7 +102,7 @@ public final class Tasks extends SharedObject {
         return waitUpTo(limit, done -> true, () -> false, "await", count);
     }
 
-    /** Returns {@code count}, {@code done}, {@code unclaimed}, {@code idle} and {@code outstanding}. */
+    /** Returns {@code count}, {@code done} and more, such as the {@code outstanding} tasks with their errors. */
     public Map<String, Object> status() {
         return block(this::statusAsync);
     }

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
+import io.muster.client.engine.Operations;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
-import io.muster.protocol.Status;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Values;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,18 +20,16 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TasksTest {
-    private static final long ID = 0xAB;
-
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final Muster ada = threeNodes().clientName("ada").build(cluster);
 
-    /** Is given task 2, under lease 5. */
+    /** Is given task 2. */
     private CompletableFuture<Void> run(Consumer<Task> work) {
         CompletableFuture<Void> run = ada.tasks("t", 3).runAsync(task -> {
             work.accept(task);
             return completedFuture(task);
         });
-        cluster.next().answer(new long[] {ID, 5, 2});
+        cluster.next().answer(new long[] {2});
         return run;
     }
 
@@ -39,43 +40,79 @@ class TasksTest {
     }
 
     @Test
-    void writesGoInTheirOwnOrderUnderTheNumbersOfWhatTheyTouch() {
-        run(task -> {
-            task.map("z").merge("only", 1);
+    void anAttemptGoesInOneCallWithTheNextClaim() {
+        CompletableFuture<Void> run = run(task -> {
             task.map("m").merge("b", 1);
-            task.map("m").merge("a", 1, SharedMap.Merge.MAX);
+            task.counter("c").add(1);
         });
-        List<Received> chain = sent(5);
-
-        assertThat(chain.get(0).call().operation())
-                .matches("tasks t commit ..*m, merge, 2:\\w{32}, m, merge, 1:\\w{32}, z, merge, 0:\\w{32}]]");
-        assertThat(chain.subList(1, 4))
-                .map(each -> each.call().identity() + (each.call().besideNext() ? "+" : ""))
-                .containsExactly("$tasks/ab/t#131075+", "$tasks/ab/t#131074", "$tasks/ab/t#131073");
-    }
-
-    @Test
-    void anAttemptThatLosesClaimsAnother() {
-        CompletableFuture<Void> run = run(task -> task.counter("c").add(1));
-        sent(3).get(0).refuse(Status.FAILED);
+        Received finish = sent(1).get(0);
+        List<Object> arguments = argumentsOf(finish);
+        assertThat(arguments.get(2)).isEqualTo(2L);
+        assertThat((List<?>) arguments.get(3))
+                .map(write -> (byte[]) write)
+                .containsExactly(
+                        Operations.encode("map", "m", "merge", "b", 1), Operations.encode("counter", "c", "add", 1));
+        assertThat(arguments.subList(4, 11)).containsExactly(true, 0L, "ada", 10_000L, 1L, true, null);
+        finish.answer(new long[0]);
         Received claim = cluster.next();
-        assertThat(claim.call().operation()).isEqualTo("tasks t claim [171, ada, 10000, 1]");
+        assertThat(claim.call().operation()).startsWith("tasks t claim");
         claim.answer(null);
         assertThat(run).isCompleted();
     }
 
     @Test
-    void workThatThrowsWritesNothingAndGivesItsTaskBack() {
+    void workThatThrowsWritesNothingAndReportsItsError() {
         List<Task> leaked = new ArrayList<>();
         CompletableFuture<Void> run = run(task -> {
             task.counter("c").add(1);
             leaked.add(task);
-            throw new ArithmeticException();
+            throw new ArithmeticException("by zero");
         });
 
-        assertThat(sent(1).get(0).call().operation()).startsWith("tasks t release");
+        assertThat(sent(1).get(0).call().operation())
+                .startsWith("tasks t fail")
+                .endsWith("2, java.lang.ArithmeticException: by zero]");
         assertThatThrownBy(run::join).hasCauseInstanceOf(ArithmeticException.class);
-        assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("has ended");
+        assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("had ended");
+        cluster.assertNothingSent();
+    }
+
+    @Test
+    void aWriteAfterTheWorkHasReturnedAbortsTheSet() {
+        List<Task> leaked = new ArrayList<>();
+        run(leaked::add);
+        sent(1).get(0).answer(null);
+
+        assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("was lost");
+        assertThat(sent(1).get(0).call().operation())
+                .startsWith("tasks t abort [task 2 wrote to c")
+                .endsWith("true]");
+    }
+
+    @Test
+    void aStageThatEndsWithAnotherFutureFailsTheAttempt() {
+        CompletableFuture<Void> run = ada.tasks("t", 3).runAsync(task -> completedFuture(new CompletableFuture<>()));
+        cluster.next().answer(new long[] {2});
+        assertThat(sent(1).get(0).call().operation()).startsWith("tasks t fail");
+        assertThatThrownBy(run::join).hasMessageContaining("thenCompose");
+    }
+
+    @Test
+    void aWorkerAsksForTheTasksOfItsLastSet() {
+        run(task -> {});
+        sent(1).get(0).answer(null);
+        ada.tasks("next", 3).runAsync(CompletableFuture::completedFuture);
+        assertThat(argumentsOf(cluster.next()).get(8)).isEqualTo(new long[] {2});
+    }
+
+    private static List<Object> argumentsOf(Received received) {
+        CallView call = received.call().view();
+        List<Object> arguments = new ArrayList<>();
+        for (ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+                in.hasMore(); ) {
+            arguments.add(Values.read(in));
+        }
+        return arguments;
     }
 
     @Test
@@ -84,7 +121,7 @@ class TasksTest {
                 .runAsync(task -> ada.counter("task")
                         .addAndGetAsync(1)
                         .thenCompose(sum -> ada.counter("callback").addAndGetAsync(1)));
-        cluster.next().answer(new long[] {ID, 5, 2});
+        cluster.next().answer(new long[] {2});
         Received own = cluster.next();
         ada.counter("other")
                 .addAndGetAsync(1)
@@ -104,7 +141,7 @@ class TasksTest {
     @Test
     void aWorkerThatFreezesInMidCommitGoesOn() {
         CompletableFuture<Void> run = run(Task::leave);
-        sent(2);
+        sent(1);
         cluster.freeze(60_000);
         cluster.run(100);
         assertThat(run).isNotDone();
@@ -113,21 +150,21 @@ class TasksTest {
     @Test
     void aSlowClusterHasOneRenewalAtATime() {
         ada.tasks("t", 3).withLease(Duration.ofMillis(30)).runAsync(task -> new CompletableFuture<>());
-        cluster.next().answer(new long[] {ID, 5, 2});
+        cluster.next().answer(new long[] {2});
         for (int renewal = 0; renewal < 2; renewal++) {
             cluster.run(100);
             Received renew = sent(1).get(0);
             assertThat(renew.call().operation()).startsWith("tasks t renew");
-            renew.answer(1);
+            renew.answer(true);
         }
     }
 
     @Test
     void aWaitIsRefusedButNotAnOwnTypesMethodOfTheSameName() {
-        Task task = new Task(0);
+        Task task = new Task(0, problem -> {});
         assertThatThrownBy(() -> task.call("queue", "q", "take")).hasMessageContaining("cannot wait");
         task.call("basket", "b", "take");
-        assertThat(task.end().calls()).hasSize(1);
+        assertThat(task.finish()).hasSize(1);
     }
 
     @Test
@@ -138,7 +175,7 @@ class TasksTest {
         CompletableFuture<Void> run = run(task -> ada.value("weights").getAsync());
         assertThat(cluster.next().call().identity()).isEqualTo("unrecorded");
         run.thenRun(() -> ada.counter("sum").getAsync());
-        sent(2).get(0).refuse(Status.SUPERSEDED);
+        sent(1).get(0).answer(null);
 
         var after = cluster.next().call().view().position();
         assertThat(after.repeat()).isEqualTo(1);

@@ -14,6 +14,8 @@ import io.muster.node.relay.Home;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.Role;
+import io.muster.node.tasks.LooseEnds;
+import io.muster.node.tasks.TaskDesks;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Housekeeper;
 import io.muster.protocol.Limits;
@@ -62,6 +64,8 @@ public final class Node {
     private final Groups groups;
     private final Epochs epochs;
     private final HomeCombiner homeCombiner;
+    private final TaskDesks taskDesks;
+    private final LooseEnds looseEnds;
     private final CombiningStage combining;
     private final Router router;
     private final Home home;
@@ -121,13 +125,16 @@ public final class Node {
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         peers.useHeader(epochs);
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
+        taskDesks = new TaskDesks(clock::nanos, settings.combiningBytes());
         combining = new CombiningStage(
                 id, clock, groups, junctions, outside.store(), counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, combining, settings.timing());
         reception = new Reception(id, this::map, clock, groups, condition, relays);
         home = new RelayHome(
                 id, this::map, clock, reception, outside.nodeThread(), ticker, router, this::answerOwnCall);
-        systemCalls = new SystemCalls(newRelay(outside.nodeThread()), clock, outside.nodeThread());
+        Relay ownRelay = newRelay(outside.nodeThread());
+        systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
+        looseEnds = new LooseEnds(taskDesks, ownRelay.taskPort(), groups::looseEnds);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
@@ -155,6 +162,7 @@ public final class Node {
                 router.groupIds(),
                 relayBudget,
                 homeCombiner,
+                taskDesks,
                 counters,
                 settings.forgetAfterMillis() / 2,
                 random,
@@ -324,6 +332,7 @@ public final class Node {
         epochs.tick(now, reception.hasStopped());
         fencing.tick();
         floorSweep.tick(now, condition.stateBytes());
+        looseEnds.tick(now);
         pressureWatch.tick(now);
         if (outside.store().written() != writtenAtLastTick || reception.isStopping() || housekeeper.isPlanning()) {
             writtenAtLastTick = outside.store().written();

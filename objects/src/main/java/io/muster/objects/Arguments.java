@@ -1,6 +1,7 @@
 package io.muster.objects;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class Arguments {
         this(call.method(), call.arguments());
     }
 
-    Arguments(String method, ByteReader in) {
+    public Arguments(String method, ByteReader in) {
         this.method = method;
         this.in = in;
     }
@@ -71,6 +72,10 @@ public final class Arguments {
     public byte[] bytes(String name) {
         expect(name, Values.BYTES);
         return in.blob();
+    }
+
+    public long[] longs(String name) {
+        return PackedLongs.read(expect(name, Values.LONGS));
     }
 
     /** Text of at most {@link Limits#MAX_NAME_BYTES}. */
@@ -131,7 +136,7 @@ public final class Arguments {
     }
 
     /** The reader, placed after the tag of the next argument. */
-    ByteReader expect(String name, int tag) {
+    public ByteReader expect(String name, int tag) {
         if (peek(name) != tag) {
             throw bad(name + " must be " + kindOf(tag) + ", not " + kindOf(in.peek()));
         }

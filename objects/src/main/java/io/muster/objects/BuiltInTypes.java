@@ -1,5 +1,6 @@
 package io.muster.objects;
 
+import io.muster.objects.tasks.TaskSet;
 import java.util.List;
 
 /** The types that every cluster has. They hold no state, so any number of nodes and threads may share them. */

@@ -212,6 +212,27 @@ final class Merges implements Partial {
         return bytes;
     }
 
+    @Override
+    public boolean isSum() {
+        return merge == Merge.SUM;
+    }
+
+    @Override
+    public long growth() {
+        long bytes = 0;
+        for (Part part : parts) {
+            bytes += HEAP_BYTES_PER_KEY + part.key.length() + denseBytes(part.total.layout());
+        }
+        return bytes;
+    }
+
+    @Override
+    public void collapse() {
+        parts = parts.stream()
+                .map(part -> new Part(part.key, part.total.asOneOperand()))
+                .toList();
+    }
+
     private static boolean absorb(Part own, Part offered) {
         boolean fits = own.key.compareTo(offered.key) == 0 && own.total.canAbsorb(offered.total);
         if (fits) {

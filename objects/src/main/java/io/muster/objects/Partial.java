@@ -24,5 +24,18 @@ public interface Partial {
     /** The heap that it takes or points to, which is about the most that {@link #writeTo} writes. */
     long bytes();
 
+    /** Whether it only adds, so that its order among other sums cannot matter. */
+    default boolean isSum() {
+        return false;
+    }
+
+    /** About what its object gains if it holds none of this yet. A sparse vector counts as a dense one. */
+    default long growth() {
+        return bytes();
+    }
+
+    /** Makes one operand of each sum of integers, so that only the total must fit, whatever the order of its members. */
+    default void collapse() {}
+
     void writeTo(ByteWriter out);
 }

@@ -4,11 +4,13 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 
 /** A saved state made of runs of tagged records, cut into parts by size. What the writers read must not change. */
-final class Records implements LiveObject.Saved {
+public final class Records implements LiveObject.Saved {
     /** Small enough that writing a part holds up no call. */
     static final int PART_BYTES = 64 << 10;
 
@@ -20,18 +22,18 @@ final class Records implements LiveObject.Saved {
     private record Run(int tag, int count, ObjIntConsumer<ByteWriter> writer) {}
 
     /** Passes each record's tag to a reader, which reads the rest of it. */
-    static void read(ByteReader part, IntConsumer reader) {
+    public static void read(ByteReader part, IntConsumer reader) {
         for (int tag = part.u8(); tag != END; tag = part.u8()) {
             reader.accept(tag);
         }
     }
 
-    static MalformedException unknown(int tag) {
+    public static MalformedException unknown(int tag) {
         return new MalformedException("a saved object has a record with the unknown tag " + tag);
     }
 
     /** Adds records under a tag from 1. The writer is called once for each index, in order. */
-    Records add(int tag, int count, ObjIntConsumer<ByteWriter> writer) {
+    public Records add(int tag, int count, ObjIntConsumer<ByteWriter> writer) {
         if (count > 0) {
             runs.add(new Run(tag, count, writer));
         }
@@ -39,12 +41,24 @@ final class Records implements LiveObject.Saved {
     }
 
     /** Adds one record that is already written. */
-    Records add(int tag, ByteWriter record) {
+    public Records add(int tag, ByteWriter record) {
         return add(tag, 1, (out, index) -> out.raw(record.array(), 0, record.size()));
     }
 
-    Records add(int tag, long[] numbers) {
+    public Records add(int tag, long[] numbers) {
         return add(tag, numbers.length, (out, index) -> out.varint(numbers[index]));
+    }
+
+    /** Adds a record for each item, written at once because the items may change. */
+    public <T> Records addNow(int tag, Collection<T> items, BiConsumer<T, ByteWriter> writer) {
+        ByteWriter all = new ByteWriter();
+        int[] starts = new int[items.size() + 1];
+        int count = 0;
+        for (T item : items) {
+            writer.accept(item, all);
+            starts[++count] = all.size();
+        }
+        return add(tag, count, (out, i) -> out.raw(all.array(), starts[i], starts[i + 1] - starts[i]));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.muster.objects;
 
 /** Parked calls in arrival order. Their numbers rise, so one is found by binary search. */
-final class Waiters {
+public final class Waiters {
     private static final long[] NONE = {};
 
     /** A withdrawn call stays in place as its complement until the next repacking. */
@@ -11,15 +11,15 @@ final class Waiters {
     private int end;
     private int size;
 
-    int size() {
+    public int size() {
         return size;
     }
 
-    long bytes() {
+    public long bytes() {
         return 48 + (long) Long.BYTES * numbers.length;
     }
 
-    void add(long waiter) {
+    public void add(long waiter) {
         if (end == numbers.length) {
             repack();
         }
@@ -27,7 +27,7 @@ final class Waiters {
         size++;
     }
 
-    boolean remove(long waiter) {
+    public boolean remove(long waiter) {
         int low = head;
         int high = end - 1;
         while (low <= high) {
@@ -61,12 +61,12 @@ final class Waiters {
         }
     }
 
-    void clear() {
+    public void clear() {
         numbers = NONE;
         head = end = size = 0;
     }
 
-    long[] toArray() {
+    public long[] toArray() {
         return copyInto(new long[size]);
     }
 

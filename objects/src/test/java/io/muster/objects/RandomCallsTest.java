@@ -51,7 +51,7 @@ class RandomCallsTest {
             FakeHost twin = new FakeHost(type);
             for (int step = 0; step < 300; step++) {
                 String method = methods.get(random.nextInt(methods.size()));
-                if (method.equals("abort") && step < 250) {
+                if ((method.equals("abort") || method.equals("commit")) && step < 250) {
                     continue; // Little can follow it.
                 }
                 if (callBoth(original, twin, method)) {
@@ -83,11 +83,18 @@ class RandomCallsTest {
         int small = random.nextInt(4);
         int lease = 1 + random.nextInt(8);
         return switch (method) {
-            case "tasks join" -> new Object[] {4, Long.MIN_VALUE, true, "ada", 2, 1 + small / 3};
-            case "tasks claim" -> new Object[] {1, "bob", 3, 1};
-            case "tasks commit" -> new Object[] {1, small, lease, List.of("map", "merge", "")};
-            case "tasks finish" -> new Object[] {1, small, "cyd", 2, 1};
-            case "tasks renew", "tasks release" -> new Object[] {1, new long[] {lease}};
+            case "tasks join" -> new Object[] {random.nextInt(8) == 0 ? 4 : -1};
+            case "tasks commit", "tasks finish" -> new Object[] {1, small};
+            case "tasks grant" ->
+                new Object[] {
+                    4, lease, true, 1000, "ada", 2, 1 + small / 3, small > 1, small == 0 ? new long[] {3} : null
+                };
+            case "tasks decide" -> new Object[] {4, lease, new long[] {small}, new long[] {0, 1, lease}};
+            case "tasks applied" -> new Object[] {lease};
+            case "tasks settle" -> new Object[] {lease, small};
+            case "tasks watch" -> new Object[] {4, lease};
+            case "tasks renew" -> new Object[] {lease, new long[] {small}};
+            case "tasks fail" -> new Object[] {lease, small, "oops"};
             case "allreduce reduce", "allreduce contribute" ->
                 new Object[] {3, small, lease, "sum", VALUES.get(10 + random.nextInt(4))};
             case "tasks await" -> new Object[] {4};

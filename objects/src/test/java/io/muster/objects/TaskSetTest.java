@@ -3,31 +3,60 @@ package io.muster.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.FakeHost.Reply;
+import io.muster.objects.tasks.TaskSet;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TaskSetTest {
-    private static final long ID = 77;
     private static final int LEASE_MILLIS = 1000;
-    private static final List<String> PLAN = List.of("stats", "merge", "");
-    private static final long[] CLAIM_AGAIN = {ID, 0};
+    private static final long[] RECEIPTS = {0, 5, 9};
 
     private final FakeHost tasks = new FakeHost(TaskSet.TYPE);
+    private int count = 1;
+    private int batchSize = 1;
+    private int maxAttempts;
+    private boolean duplicates = true;
+    private boolean proven;
+    private long[] hint;
+    private long lastBatch = 100;
 
-    private Reply join(int count, String holder, int batch) {
-        return tasks.send("join", count, ID, true, holder, LEASE_MILLIS, batch);
+    private static long id(String worker) {
+        return worker.hashCode();
     }
 
-    private Reply claim(String holder) {
-        return tasks.send("claim", ID, holder, LEASE_MILLIS, 1);
+    private Reply tryClaim(String worker) {
+        return tasks.send(
+                "grant", count, id(worker), duplicates, maxAttempts, worker, LEASE_MILLIS, batchSize, proven, hint);
     }
 
-    private Object complete(int task, int lease) {
-        tasks.call("commit", ID, task, lease, PLAN);
-        return tasks.call("finish", ID, task);
+    private long[] claim(String worker) {
+        long[] grants = (long[]) tryClaim(worker).value();
+        return Arrays.copyOfRange(grants, 2, grants.length);
+    }
+
+    private boolean commits(long batch, long... numbers) {
+        return ((long[]) tasks.call("decide", count, batch, numbers, RECEIPTS))[0] == 1;
+    }
+
+    private void complete(long... numbers) {
+        assertThat(commits(++lastBatch, numbers)).isTrue();
+        tasks.call("applied", lastBatch);
+    }
+
+    private Object renew(String worker, long task) {
+        return tasks.call("renew", id(worker), new long[] {task});
+    }
+
+    private void pass(int millis) {
+        for (int i = 0; i < millis; i++) {
+            tasks.advance(1);
+        }
+        tasks.reload();
     }
 
     private Object status(String field) {
@@ -35,166 +64,255 @@ class TaskSetTest {
     }
 
     @Test
-    void tasksGoOutInBatchesAndTheLastFinishEndsEveryWait() {
-        Reply observer = tasks.send("await", 3);
-        assertThat(join(3, "ada", 2).value()).isEqualTo(new long[] {ID, 1, 0, 1});
-        assertThat(join(3, "bob", 2).value()).isEqualTo(new long[] {ID, 3, 2});
-        Reply idle = claim("cyd");
+    void aSetIsDoneOnlyWhenItsWritesHaveBeenAppliedAndThenLeavesATombstone() {
+        count = 3;
+        batchSize = 2;
+        Reply driver = tasks.send("await", 3);
+        assertThat(claim("ada")).containsExactly(0, 1);
+        assertThat(claim("bob")).containsExactly(2);
+        Reply node = tasks.send("watch", 3, 1);
         tasks.assertRefused(Status.FAILED, "there are 3 tasks, not 4", "await", 4);
-        tasks.assertRefused(Status.FAILED, "has not been committed", "finish", ID, 0);
-        assertThat(complete(0, 1)).isNull();
-        assertThat(complete(2, 3)).isNull();
-        assertThat(observer.isWaiting()).isTrue();
+        complete(0, 2);
+        assertThat(commits(1, 1)).isTrue();
+        assertThat(driver.isWaiting()).isTrue();
 
-        assertThat(complete(1, 2)).isEqualTo(List.of("stats"));
-        assertThat(observer.value()).isNull();
-        assertThat(idle.value()).isNull();
-        assertThat(join(3, "late", 1).value()).isNull();
-        assertThat(tasks.object.bytes()).isLessThan(1000);
+        assertThat(tasks.call("applied", 1)).isEqualTo(true);
+        assertThat(driver.value()).isNull();
+        assertThat(node.value()).isNull();
+        assertThat(tryClaim("late").value()).isNull();
+        assertThat(tasks.object.bytes()).isLessThan(500);
     }
 
     @Test
-    void aRenewedLeaseStaysAndALapsedOneGoesToAnotherWorker() {
-        join(1, "ada", 1);
-        Reply idle = claim("bob");
-        tasks.advance(900);
-        assertThat(tasks.call("renew", ID, new long[] {1})).isEqualTo(1L);
-        tasks.advance(900);
-        assertThat(idle.isWaiting()).isTrue();
-
+    void aBatchIsDecidedOnceAndWhole() {
+        count = batchSize = 3;
+        claim("ada");
+        tasks.assertRefused(Status.BAD_ARGUMENT, "each once", "decide", 3, 1, new long[] {1, 1}, RECEIPTS);
+        assertThat(commits(1, 0)).isTrue();
         tasks.reload();
-        tasks.advance(100);
-        assertThat(idle.value()).isEqualTo(CLAIM_AGAIN);
-        assertThat(status("outstanding"))
-                .isEqualTo(List.of(Map.of(
-                        "task", 0L, "state", "lapsed", "holders", List.of("ada"), "attempts", 1L, "millis", 1900L)));
-        assertThat(claim("bob").value()).isEqualTo(new long[] {ID, 2, 0});
-        assertThat(tasks.call("renew", ID, new long[] {1})).isEqualTo(0L);
+        assertThat(commits(1, 0)).as("a retry").isTrue();
+        assertThat(tasks.call("decide", 3, 2, new long[] {1, 0}, RECEIPTS)).isEqualTo(new long[] {0, 0, 0});
+        assertThat(commits(3, 1)).isTrue();
     }
 
     @Test
-    void theFirstToCommitWinsEvenUnderALapsedLease() {
-        join(1, "ada", 1);
-        tasks.advance(LEASE_MILLIS);
-        claim("bob");
-        tasks.call("commit", ID, 0, 1, PLAN);
-        tasks.assertRefused(Status.FAILED, "another attempt", "commit", ID, 0, 2, List.of("other", "merge", ""));
-        tasks.call("finish", ID, 0);
-        tasks.assertRefused(Status.FAILED, "another attempt", "commit", ID, 0, 2, PLAN);
-    }
-
-    @Test
-    void afterADeathAmidItsWritesATaskMustWriteToTheSamePlaces() {
-        Reply observer = tasks.send("await", 2);
-        join(2, "ada", 2);
-        tasks.call("commit", ID, 0, 1, PLAN);
-        tasks.call("commit", ID, 1, 2, PLAN);
-        tasks.advance(LEASE_MILLIS);
-        claim("bob");
-        claim("cyd");
+    void aBatchThatWasGivenUpIsNeverCommitted() {
+        claim("ada");
+        assertThat(tasks.call("settle", 1, id("ada"))).as("its worker lives").isEqualTo(true);
+        pass(LEASE_MILLIS);
+        assertThat(tasks.call("settle", 1, id("ada"))).isEqualTo(false);
         tasks.reload();
-        assertThat(complete(0, 3)).isNull();
-
-        assertThat(tasks.send("commit", ID, 1, 4, List.of("other", "merge", "")).status())
-                .isEqualTo(Status.ABORTED);
-        assertThat(observer.message()).contains("task 1 cannot count once");
-        tasks.assertRefused(Status.ABORTED, "task 1", "await", 2);
+        assertThat(commits(1, 0)).isFalse();
+        assertThat(commits(2, 0)).isTrue();
+        assertThat(tasks.call("settle", 2, id("ada"))).isEqualTo(true);
     }
 
     @Test
-    void idleWorkersDuplicateALateTaskTwiceAtMost() {
-        join(2, "slow", 1);
+    void aCommittedBatchIsStillAppliedAfterAnAbortButARefusedWriteAborts() {
+        count = batchSize = 2;
+        claim("ada");
+        Reply driver = tasks.send("await", 2);
+        commits(1, 0);
+        commits(2, 1);
+        tasks.call("applied", 1, "too long");
+        assertThat(driver.status()).isEqualTo(Status.ABORTED);
+        assertThat(((TaskSet) tasks.object).overdue(1000))
+                .map(TaskSet.Committed::batch)
+                .containsExactly(2L);
+        assertThat(tasks.call("applied", 2)).isEqualTo(false);
+        tasks.assertRefused(Status.ABORTED, "too long", "await", 2);
+        assertThat(tasks.object.bytes()).isLessThan(500);
+    }
+
+    @Test
+    void aClaimThatComesAgainGetsTheSameTasks() {
+        count = 5;
+        assertThat(claim("ada")).isEqualTo(claim("ada"));
+        assertThat(renew("ada", 4)).as("a task that it has not heard of").isEqualTo(false);
+    }
+
+    @Test
+    void aLapsedTaskGoesToAnotherWorkerAloneAndCountsUnlessItsHolderComesBack() {
+        count = batchSize = 3;
+        claim("ada");
+        Reply node = tasks.send("watch", 3, 5);
+        pass(900);
+        assertThat(renew("ada", 0)).isEqualTo(true);
+        pass(900);
+        assertThat(node.isWaiting()).isTrue();
+        pass(100);
+        assertThat(node.value()).isEqualTo(3L);
+        assertThat(((List<?>) status("outstanding")).get(0))
+                .isEqualTo(Map.of(
+                        "task",
+                        0L,
+                        "state",
+                        "lapsed",
+                        "holders",
+                        List.of("ada"),
+                        "attempts",
+                        1L,
+                        "failures",
+                        1L,
+                        "millis",
+                        1900L,
+                        "error",
+                        "its worker ada died or went silent"));
+        assertThat(claim("bob")).containsExactly(1, 2);
+        assertThat(claim("cyd")).containsExactly(0);
+        assertThat(renew("ada", 0)).isEqualTo(true);
+        assertThat(status("lapsed")).isEqualTo(0L);
+    }
+
+    @Test
+    void aTaskThatKillsItsWorkersAbortsTheSetWhenItWouldGoOutOnceMore() {
+        Reply driver = tasks.send("await", 1);
+        for (int worker = 0; worker < 10; worker++) {
+            assertThat(claim("w" + worker)).containsExactly(0);
+            pass(LEASE_MILLIS);
+        }
+        assertThat(driver.isWaiting()).isTrue();
+        assertThat(claim("next")).isEmpty();
+        assertThat(driver.message()).contains("task 0 failed 10 times", "w9 died");
+    }
+
+    @Test
+    void aFailedTaskIsRetriedElsewhereAfterAPauseUntilTheLimit() {
+        maxAttempts = 2;
+        Reply driver = tasks.send("await", 1);
+        claim("ada");
+        tasks.call("fail", id("ada"), 0, "first");
+        assertThat(claim("bob")).isEmpty();
+        pass(60);
+        assertThat(claim("ada")).isEmpty();
+        assertThat(claim("bob")).containsExactly(0);
+        tasks.call("fail", id("bob"), 0, "second");
+        assertThat(driver.message()).isEqualTo("task 0 failed 2 times, the last time: second");
+    }
+
+    @Test
+    void aBrokenWorkerThatKeepsRestartingLeavesAttemptsForTheBusyOnes() {
+        count = 2;
+        duplicates = false;
+        claim("busy");
+        for (int life = 0; life < 100; life++) {
+            if (claim("broken" + life).length > 0) {
+                tasks.call("fail", id("broken" + life), 1, "no disk");
+            }
+            pass(200);
+            renew("busy", 0);
+        }
+        pass(LEASE_MILLIS - 1);
+        complete(0);
+        proven = true;
+        assertThat(claim("busy")).containsExactly(1);
+    }
+
+    @Test
+    void idleWorkersDuplicateALateTaskEverMoreSlowly() {
+        count = 2;
+        claim("stuck0");
         claim("quick");
-        tasks.advance(200);
-        complete(1, 2);
-        Reply idle = claim("quick");
-        tasks.advance(99);
-        assertThat(idle.isWaiting()).isTrue();
-        tasks.advance(1);
-        assertThat(idle.value()).isEqualTo(CLAIM_AGAIN);
-        assertThat(claim("quick").value()).isEqualTo(new long[] {ID, 3, 0});
-
-        assertThat(claim("third").isWaiting()).isTrue();
-        tasks.advance(300);
-        assertThat(claim("third").value()).isEqualTo(new long[] {ID, 4, 0});
-        tasks.advance(300);
-        assertThat(claim("fourth").isWaiting()).isTrue();
+        pass(100);
+        complete(1);
+        int holders = 1;
+        for (int wait : new int[] {50, 150, 600, 2400}) {
+            for (int left = wait / 10; left > 0; left--) {
+                assertThat(claim("idle")).isEmpty();
+                pass(10);
+                LongStream.range(0, holders).forEach(holder -> renew("stuck" + holder, 0));
+            }
+            assertThat(claim("stuck" + holders++)).containsExactly(0);
+        }
     }
 
     @Test
     void aTaskIsNotLateWhileOthersOfItsAgeAreFinishing() {
-        join(400, "fleet", 400);
+        count = batchSize = 400;
+        claim("fleet");
         for (int task = 0; task < 399; task++) {
             tasks.advance(1);
-            complete(task, task + 1);
+            complete(task);
         }
-        tasks.reload();
-        Reply idle = claim("idle");
-        tasks.advance(30);
-        assertThat(idle.isWaiting()).isTrue();
-        tasks.advance(70);
-        assertThat(idle.value()).isEqualTo(CLAIM_AGAIN);
+        pass(30);
+        assertThat(claim("idle")).isEmpty();
+        pass(70);
+        assertThat(claim("idle")).containsExactly(399);
     }
 
     @Test
     void aStuckHolderIsDuplicatedThoughNoTaskHasFinished() {
-        join(1, "stuck", 1);
-        Reply idle = claim("bob");
+        claim("stuck");
         for (int renewal = 0; renewal < 6; renewal++) {
-            assertThat(idle.isWaiting()).isTrue();
-            tasks.advance(LEASE_MILLIS / 2);
-            tasks.call("renew", ID, new long[] {1});
+            assertThat(claim("bob")).isEmpty();
+            pass(LEASE_MILLIS / 2);
+            renew("stuck", 0);
         }
-        assertThat(idle.value()).isEqualTo(CLAIM_AGAIN);
-        assertThat(claim("bob").value()).isEqualTo(new long[] {ID, 2, 0});
+        assertThat(claim("bob")).containsExactly(0);
     }
 
     @Test
     void nothingIsDuplicatedOnceAWorkerHasForbiddenIt() {
-        tasks.send("join", 2, ID, false, "slow", LEASE_MILLIS, 1);
-        claim("quick");
-        complete(1, 2);
-        tasks.advance(900);
-        assertThat(claim("quick").isWaiting()).isTrue();
+        count = 2;
+        duplicates = false;
+        claim("slow");
+        duplicates = true;
+        complete(claim("quick"));
+        pass(900);
+        assertThat(claim("quick")).isEmpty();
     }
 
     @Test
     void deadIdleWorkersArePassedOverQuickly() {
-        join(1, "ada", 1);
-        List<Reply> idle = Stream.generate(() -> claim("dead")).limit(1000).toList();
-        tasks.call("release", ID, new long[] {1});
-        tasks.advance(1);
-        assertThat(idle).filteredOn(reply -> !reply.isWaiting()).hasSize(1);
-        for (int call = 0; call < 9; call++) {
-            tasks.advance(50);
+        claim("ada");
+        tasks.call("release", id("ada"));
+        for (long woken = 1; woken < 1000; woken *= 2) {
+            Reply node = tasks.send("watch", 1, 1000);
+            pass(50);
+            assertThat(node.value()).isEqualTo(woken);
         }
-        assertThat(idle).noneMatch(Reply::isWaiting);
     }
 
     @Test
-    void aFinishThatStopsWaitingHasStillHappened() {
-        join(2, "ada", 2);
-        tasks.call("commit", ID, 0, 1, PLAN);
-        Reply finish = tasks.send("finish", ID, 0, "ada", LEASE_MILLIS, 1);
-        tasks.withdraw(finish.waiter);
-        assertThat(finish.value()).isEqualTo(CLAIM_AGAIN);
-        assertThat(status("done")).isEqualTo(1L);
-    }
-
-    @Test
-    void aWorkerOfADeletedSetCannotTouchItsSuccessor() {
-        tasks.send("join", 1, ID + 1, true, "new", LEASE_MILLIS, 1);
-        tasks.assertRefused(Status.DELETED, "deleted", "commit", ID, 0, 1, PLAN);
+    void aWorkerGetsTheTasksThatItAsksForAndOthersOnlyAfterAGrace() {
+        count = 3;
+        hint = new long[] {7, 2};
+        assertThat(claim("ada")).containsExactly(2);
+        assertThat(claim("bob")).isEmpty();
+        Reply node = tasks.send("watch", 3, 1);
+        pass(99);
+        assertThat(node.isWaiting()).isTrue();
+        hint = new long[] {0};
+        assertThat(claim("cyd")).containsExactly(0);
+        pass(1);
+        assertThat(node.value()).isEqualTo(1L);
+        assertThat(claim("bob")).containsExactly(1);
     }
 
     @Test
     void leasesKeepTheirLengthOnAnotherClock() {
-        tasks.advance(5000);
-        tasks.send("join", 1, ID - 5000, true, "ada", LEASE_MILLIS, 1);
+        claim("ada");
         tasks.object.shiftTimes(500);
-        tasks.advance(LEASE_MILLIS);
-        assertThat(claim("bob").isWaiting()).isTrue();
-        tasks.advance(500);
-        assertThat(claim("bob").value()).isEqualTo(new long[] {ID, 2, 0});
+        pass(LEASE_MILLIS);
+        assertThat(claim("bob")).isEmpty();
+        pass(500);
+        assertThat(claim("bob")).containsExactly(0);
+    }
+
+    @Test
+    void aSetFromAnOldLogIsDoneIfItWasFinishedAndCannotGoOnIfWritesWereCutOff() {
+        count = 2;
+        tasks.call("join", 2, 77, true, "ada", LEASE_MILLIS, 1);
+        tasks.call("commit", 77, 1);
+        tasks.call("finish", 77, 1);
+        tasks.call("finish", 77, 1);
+        tasks.call("commit", 77, 0);
+        FakeHost unfinished = new FakeHost(TaskSet.TYPE);
+        tasks.parts().forEach(part -> unfinished.object.restore(new ByteReader(part)));
+        unfinished.call("grant", 2);
+        unfinished.assertRefused(Status.ABORTED, "before the cluster was upgraded", "watch", 2, 1);
+
+        tasks.call("finish", 77, 0, "ada", LEASE_MILLIS, 1);
+        assertThat(tryClaim("late").value()).isNull();
     }
 }

@@ -84,6 +84,16 @@ public final class CallView {
                 || waitLimitMillis > MAX_WAIT_LIMIT_MILLIS) {
             throw new MalformedException("a number in the call's header is out of range");
         }
+        return readNames();
+    }
+
+    /** The same for an operation that has no header. Only its names and arguments mean anything. */
+    public CallView wrapOperation(byte[] bytes, int offset, int length) {
+        in.wrap(bytes, offset, length);
+        return readNames();
+    }
+
+    private CallView readNames() {
         operationOffset = in.position();
         type.readName("a type's name");
         name.readName("an object's name");

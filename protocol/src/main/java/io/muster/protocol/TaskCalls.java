@@ -1,45 +1,23 @@
 package io.muster.protocol;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-
-/**
- * The identity that all attempts at a task share. A set of tasks is a named client of its own, in which each write of
- * each task has a number. A record answers any later call with its number, since attempts may differ in their values.
- */
+/** What clients, nodes and groups must agree on about tasks. */
 public final class TaskCalls {
     public static final String TYPE = "tasks";
     public static final int MAX_WRITES = 1 << 16;
 
-    /** As number and floor of a call that does not run: it frees a finished set's records, and refuses late copies. */
-    public static final long FORGET = Long.MAX_VALUE;
+    /** Tasks in one claim. */
+    public static final int MAX_BATCH = 1000;
 
-    private static final String PREFIX = "$tasks/";
-    private static final byte[] PREFIX_BYTES = PREFIX.getBytes(StandardCharsets.UTF_8);
-    private static final long FIRST_OF_ATTEMPTS = 1L << 48;
+    /** How many more tasks a claim may name than it asks for, in case some have gone. */
+    public static final int SPARE_HINTS = 64;
+
+    /** The calls of {@code stage} that one attempt may take. */
+    public static final int MAX_PARTS = 1 << 12;
 
     private TaskCalls() {}
 
-    public static String clientName(long id, String setName) {
-        return PREFIX + Long.toHexString(id) + "/" + setName;
-    }
-
-    public static long numberOfWrite(int task, int rank) {
-        return 1 + (long) task * MAX_WRITES + rank;
-    }
-
-    public static long numberOfCommit(long lease) {
-        return FIRST_OF_ATTEMPTS + 2 * lease;
-    }
-
-    public static long numberOfFinish(long lease) {
-        return numberOfCommit(lease) + 1;
-    }
-
-    public static boolean include(CallView call) {
-        int from = call.client().offset();
-        return call.kind() == CallHeader.NAMED
-                && call.client().length() > PREFIX_BYTES.length
-                && Arrays.equals(call.bytes(), from, from + PREFIX_BYTES.length, PREFIX_BYTES, 0, PREFIX_BYTES.length);
+    /** Whether it is a task's write in a log of format 2, which went under its set's name. */
+    public static boolean isWriteOfFormat2(CallView call) {
+        return call.kind() == CallHeader.NAMED && call.client().toString().startsWith("$tasks/");
     }
 }

@@ -11,6 +11,7 @@ import io.muster.node.relay.Home;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.Role;
+import io.muster.node.tasks.TaskDesks;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
@@ -78,6 +79,7 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
                 new int[] {0},
                 new RelayBudget(1 << 20),
                 new HomeCombiner(System::nanoTime, 0),
+                new TaskDesks(System::nanoTime, 0),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

@@ -3,11 +3,9 @@ package io.muster.state;
 import io.muster.objects.ObjectType;
 import io.muster.objects.ObjectType.Effect;
 import io.muster.objects.Refusal;
-import io.muster.objects.Results;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import io.muster.state.RoomAccount.Purpose;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +55,6 @@ final class Dispatcher {
     boolean apply(Namespace space, CallView call, long key, boolean full, Replies replies) {
         if (RedisCall.handles(call)) {
             new RedisCall(this, host, space, key, full, replies).run(call);
-            return true;
-        }
-        if (call.floor() == TaskCalls.FORGET && TaskCalls.include(call)) {
-            host.complete(Results.NULL); // It came only to bring its floor.
             return true;
         }
         try {

@@ -37,6 +37,7 @@ final class Group implements GroupState {
     private final KnownCalls known;
     private final Withdrawals withdrawals;
     private final Floors floors;
+    private final Staging staging;
     private final HotSampler sampler = new HotSampler();
     private final CallRecord record = new CallRecord();
     private final Prefetcher prefetcher = new Prefetcher();
@@ -55,6 +56,7 @@ final class Group implements GroupState {
         floors = new Floors(namespaces);
         ownCalls = new OwnCalls(types, namespaces, host);
         dispatcher = new Dispatcher(types, namespaces.images, host, sampler, ownCalls);
+        staging = new Staging(types, namespaces, host, dispatcher);
     }
 
     @Override
@@ -72,6 +74,8 @@ final class Group implements GroupState {
         } else if (Floors.handles(call)) {
             // A backup that is being taken must not have a floor without its checkpoint.
             envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call), replies);
+        } else if (Staging.handles(call)) {
+            envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (RangeMethods.handles(call)) {
             host.letGo();
             envelope.answer(rangeMethods(envelope).apply(call, host.account.refusesRestore(full), replies), replies);
@@ -327,8 +331,8 @@ final class Group implements GroupState {
             return;
         }
         waiter.attach(envelope.origin(), envelope.tag(), replies);
-        // A task's write must not wait, and clients cannot know which methods of a deployed type do.
-        if (call.waitLimitMillis() == 0 || (waiter.waits.object.live instanceof OwnObject && TaskCalls.include(call))) {
+        if (call.waitLimitMillis() == 0
+                || (waiter.waits.object.live instanceof OwnObject && TaskCalls.isWriteOfFormat2(call))) {
             host.ring(space, waiter, replies);
         }
     }
@@ -381,6 +385,11 @@ final class Group implements GroupState {
     @Override
     public List<Floors.Holder> nextHolders() {
         return floors.nextHolders();
+    }
+
+    @Override
+    public List<LooseEnd> looseEnds() {
+        return staging.looseEnds();
     }
 
     @Override

@@ -94,6 +94,9 @@ public interface GroupState {
     /** Some of the named clients that hold much, and others at the next call. It changes nothing that is replicated. */
     List<Floors.Holder> nextHolders();
 
+    /** For the primary: the batches of tasks that need its help. It changes nothing. */
+    List<LooseEnd> looseEnds();
+
     /** Applies what a primary's {@link #proposeRounds} returned, once it is committed. */
     default void applyRounds(ByteReader rounds, Replies replies) {}
 

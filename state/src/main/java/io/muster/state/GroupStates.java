@@ -4,6 +4,7 @@ import io.muster.objects.ObjectType;
 import io.muster.objects.Program;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Makes and restores group states. Every replica of a group must use the same types and forgetting time. */
 public final class GroupStates implements GroupState.Factory {
@@ -32,7 +33,7 @@ public final class GroupStates implements GroupState.Factory {
         if (forgetAfterMillis <= 0 || forgetAfterMillis > Clocks.MAX_MILLIS) {
             throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
         }
-        this.types = List.copyOf(types);
+        this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE)).toList();
         this.forgetAfterMillis = forgetAfterMillis;
         programs = new Programs(jarLoader, codeThread);
     }

@@ -127,7 +127,7 @@ final class ImageReader {
         long generation = readNumber(in);
         ByteReader type = slice(in, in.count());
         byte[] name = in.blob();
-        long key = type.peek() == Operation.SYSTEM_PREFIX
+        long key = type.peek() == Operation.SYSTEM_PREFIX && !Slots.isStaged(name, 0, name.length)
                 ? Slots.keyIn(Slots.DIRECTORY, name, 0, name.length)
                 : Slots.keyOfName(name, 0, name.length);
         requireOwned(Slots.ofKey(key));

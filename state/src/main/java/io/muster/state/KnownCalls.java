@@ -4,7 +4,6 @@ import io.muster.objects.Results;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -141,8 +140,7 @@ final class KnownCalls {
     private void answerCopy(Client client, Envelope copy, Replies replies) {
         boolean parked = record.form == CallRecord.PARKED;
         Waiter waiter = parked ? findWaiter(copy, record.value) : null;
-        boolean differs = record.fingerprint != copy.fingerprint() && !TaskCalls.include(copy.call());
-        if (differs || (parked && waiter == null)) {
+        if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
             copy.answer(Status.CONFLICT.result(describe(copy.call()) + " was already a different call"), replies);
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);

@@ -381,6 +381,8 @@ final class ObjectHost implements Invocation {
     private void release(Waiter waiter, byte[] answer) {
         if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
+        } else {
+            Staging.onAnswer(space(), images, waiter, answer);
         }
         waiter.answer(answer, replies);
     }

@@ -49,6 +49,7 @@ final class RoomAccount {
     private boolean overQuota;
     private boolean named;
     private long prepaid;
+    private long reserved;
     private long data;
     private long records;
     private boolean wasShort;
@@ -86,13 +87,19 @@ final class RoomAccount {
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
-        data = 0;
+        data = reserved = 0;
         records = recordBytes;
     }
 
     /** The call that was begun is a combined one, whose members are alike. */
     void standFor(int members, int totalBytes) {
         prepaid = prepaid * members + PREPAID_PER_BYTE * (long) totalBytes;
+    }
+
+    /** The call that was begun is a staged write, which may add this much however little room is left. */
+    void drawOn(long reservedBytes) {
+        reserved = reservedBytes;
+        prepaid += reservedBytes;
     }
 
     /** Throws {@link Refusal} if there is no room even for the call's record. */
@@ -172,6 +179,9 @@ final class RoomAccount {
             return;
         }
         long total = data + moreData + records + moreRecords;
+        if (reserved > 0 && total <= reserved) {
+            return;
+        }
         long charge = total - prepaid;
         if (!fits(limits, data + moreData, total)) {
             throw shortage();

@@ -22,6 +22,10 @@ public final class Slots {
 
     private static final byte[] RANGE_TYPE = Operation.RANGE_TYPE.getBytes(StandardCharsets.UTF_8);
 
+    private static final String STAGED = "$staged/";
+    private static final byte[] STAGED_BYTES = STAGED.getBytes(StandardCharsets.UTF_8);
+    private static final int DIGITS = 7;
+
     private Slots() {}
 
     /** Throws {@link MalformedException} for a range call that names no slot. */
@@ -32,11 +36,26 @@ public final class Slots {
         if (!call.type().is(RANGE_TYPE)) {
             return DIRECTORY;
         }
-        String name = call.name().toString();
-        if (!name.matches("[0-9]{1,7}") || Integer.parseInt(name) > DIRECTORY) {
+        int slot = parse(call.bytes(), call.name().offset(), call.name().length());
+        if (slot < 0 || slot > DIRECTORY) {
             throw new MalformedException("a range call's name must be a slot up to " + DIRECTORY);
         }
-        return Integer.parseInt(name);
+        return slot;
+    }
+
+    /** Returns -1 for anything but a few digits. */
+    private static int parse(byte[] bytes, int offset, int length) {
+        int slot = length <= DIGITS ? 0 : -1;
+        for (int at = offset; at < offset + length && slot >= 0; at++) {
+            slot = bytes[at] >= '0' && bytes[at] <= '9' ? 10 * slot + bytes[at] - '0' : -1;
+        }
+        return slot;
+    }
+
+    /** A name for staged writes, which lies in the slot that it gives. */
+    static byte[] nameIn(int slot, String rest) {
+        String digits = Integer.toString(slot);
+        return (STAGED + "0".repeat(DIGITS - digits.length()) + digits + "/" + rest).getBytes(StandardCharsets.UTF_8);
     }
 
     public static int ofName(String name) {
@@ -58,7 +77,19 @@ public final class Slots {
                 : keyOfName(call.bytes(), offset, length);
     }
 
+    static boolean isStaged(byte[] name, int offset, int length) {
+        return length > STAGED_BYTES.length + DIGITS
+                && name[offset] == Operation.SYSTEM_PREFIX
+                && Names.equal(STAGED_BYTES, name, offset, STAGED_BYTES.length);
+    }
+
     static long keyOfName(byte[] bytes, int offset, int length) {
+        if (isStaged(bytes, offset, length)) {
+            int slot = parse(bytes, offset + STAGED_BYTES.length, DIGITS);
+            if (slot >= 0 && slot < COUNT) {
+                return keyIn(slot, bytes, offset, length);
+            }
+        }
         int end = offset + length;
         int open = indexOf('{', bytes, offset, end);
         int close = indexOf('}', bytes, open, end);

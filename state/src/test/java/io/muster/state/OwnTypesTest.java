@@ -8,7 +8,6 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -135,9 +134,9 @@ class OwnTypesTest {
     }
 
     @Test
-    void aTasksWriteNeverWaits() {
+    void aTasksWriteInAnOldLogNeverWaits() {
         deploy(1);
-        String set = TaskCalls.clientName(7, "level");
+        String set = "$tasks/7/level";
         assertThat(call(Caller.named(set, 1).call("pot", "p", "take"))).isEqualTo(Status.WAIT_LIMIT);
         assertThat(call(Caller.named(set, 2).call("pot", "p", "add", 1))).isEqualTo(1L);
     }

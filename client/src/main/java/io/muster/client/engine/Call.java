@@ -197,10 +197,6 @@ final class Call {
         }
     }
 
-    void writeHeader(ByteWriter out, long namespace, byte[] client, NumberedCall link, long now) {
-        CallHeader.named(out, flags(), namespace, limitMillis(now), client, link.number, link.floor);
-    }
-
     private int flags() {
         return (retry ? CallHeader.RETRY : 0) | (withdrawing ? CallHeader.WITHDRAW : 0);
     }

@@ -20,27 +20,9 @@ final class Chain implements Payload {
     private final byte[][] operations;
     final ChainProgress progress;
 
-    // Only if the calls bring their own identities.
-    private byte @Nullable [] client;
-    private List<NumberedCall> numbered = List.of();
-
-    Chain(byte[] client, List<NumberedCall> calls) {
-        this(calls.stream().map(call -> call.operation).toArray(byte[][]::new), besideNext(calls));
-        this.client = client;
-        numbered = calls;
-    }
-
     Chain(byte[][] operations, BitSet besideNext) {
         this.operations = operations;
         progress = new ChainProgress(operations.length, besideNext);
-    }
-
-    private static BitSet besideNext(List<NumberedCall> calls) {
-        BitSet besideNext = new BitSet();
-        for (int i = 0; i + 1 < calls.size(); i++) {
-            besideNext.set(i, calls.get(i).besideNext);
-        }
-        return besideNext;
     }
 
     @Override
@@ -96,11 +78,7 @@ final class Chain implements Payload {
         headers.varint(call.requestId);
         for (int i = progress.current(); i < length(); i = progress.nextAfter(i)) {
             int link = headers.beginSection();
-            if (client == null) {
-                call.writeHeader(headers, namespace, program, i, now);
-            } else {
-                call.writeHeader(headers, namespace, client, numbered.get(i), now);
-            }
+            call.writeHeader(headers, namespace, program, i, now);
             int linkBytes = headers.size() - link - Integer.BYTES + operations[i].length;
             LittleEndian.putInt(
                     headers.array(), link, linkBytes | (progress.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0));

@@ -37,6 +37,7 @@ public final class Engine {
     private final Home home;
     private final Renewal renewal;
     private final Heartbeats heartbeats;
+    private final TaskHistory taskHistory = new TaskHistory();
 
     private long namespace;
     private @Nullable Call namespaceLookup;
@@ -125,6 +126,10 @@ public final class Engine {
 
     public synchronized void endTasks(TaskLoop loop, String name, int count, boolean allDone) {
         ledger.program.endTasks(loop, Operations.encode(TaskCalls.TYPE, name, "await", count), allDone);
+    }
+
+    public TaskHistory taskHistory() {
+        return taskHistory;
     }
 
     public Heartbeats heartbeats() {

@@ -16,11 +16,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes what a call asks for, and refuses what no node would take before it can use up a number. */
-final class Operations {
+public final class Operations {
     private Operations() {}
 
     /** Throws {@link DidNotHappenException} if the call is too large or cannot be encoded. */
-    static byte[] encode(String type, String name, String method, @Nullable Object... arguments) {
+    public static byte[] encode(String type, String name, String method, @Nullable Object... arguments) {
         ByteWriter names = new ByteWriter();
         ValueWriter out = new ValueWriter(names);
         try {

@@ -133,15 +133,6 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
                 saved -> Optional.ofNullable((List<?>) saved).map(pair -> (byte[]) pair.get(1)));
     }
 
-    /** A chain of calls under another client's name. Its value is that of its last call. */
-    public static Request<Object> chain(
-            Engine engine, CallOptions options, Kind kind, String client, List<NumberedCall> calls) {
-        Request<Object> request = new Request<>(engine, options, kind, last -> last);
-        request.payload = new Chain(Operations.name("the name of a set of tasks, with its id,", client), calls);
-        request.identity = Call.Identity.EXPLICIT;
-        return request;
-    }
-
     /** Goes under a generated id even from a named client, whose rerun must not be told the same. */
     public Request<T> outsideProgramOrder() {
         identity = Call.Identity.GENERATED;

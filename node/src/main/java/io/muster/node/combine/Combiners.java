@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the combiner of a call's type. */
-final class Combiners {
+public final class Combiners {
     private static final List<Named> ALL = BuiltInTypes.all().stream()
             .flatMap(type -> Stream.ofNullable(type.combiner())
                     .map(combiner -> new Named(type.name().getBytes(StandardCharsets.UTF_8), combiner)))
@@ -20,7 +20,7 @@ final class Combiners {
 
     private Combiners() {}
 
-    static @Nullable Combiner of(CallView call) {
+    public static @Nullable Combiner of(CallView call) {
         for (int i = 0; i < ALL.size(); i++) {
             if (call.type().is(ALL.get(i).type())) {
                 return ALL.get(i).combiner();

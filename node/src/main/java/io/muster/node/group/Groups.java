@@ -13,6 +13,7 @@ import io.muster.replication.Message;
 import io.muster.replication.Position;
 import io.muster.replication.Standing;
 import io.muster.state.GroupState;
+import io.muster.state.LooseEnd;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -106,6 +107,13 @@ public final class Groups {
         return all().stream()
                 .map(group -> group.replica.leader())
                 .anyMatch(leader -> leader != null && leader.hasHeir());
+    }
+
+    public List<LooseEnd> looseEnds() {
+        return all().stream()
+                .filter(group -> group.isPrimary() && group.hasState())
+                .flatMap(group -> group.state().looseEnds().stream())
+                .toList();
     }
 
     public List<ReplicaReport> reports() {

@@ -8,7 +8,6 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.state.Envelope;
 import io.muster.state.Leases;
 import io.muster.state.Slots;
@@ -140,6 +139,16 @@ final class CallRunner {
         }
     }
 
+    /** The node has not kept such a call, so it is the client that must send it again. */
+    void onDeskAnswer(long tag, byte[] result) {
+        PendingCall call = pending.find(tag);
+        if (call != null && Status.of(result[0]).outcome() == Status.Outcome.SEND_AGAIN) {
+            end(call, result, 0, result.length);
+        } else {
+            onReply(tag, result, 0, result.length);
+        }
+    }
+
     private void onNoResult(PendingCall call, Status status) {
         Session session = Objects.requireNonNull(call.session);
         switch (status) {
@@ -168,13 +177,15 @@ final class CallRunner {
     private void begin(PendingCall call, Session session) {
         boolean isRetry = view.isRetry();
         call.isRead = view.isRead();
-        call.endsTask = (call.chained || call.isPart()) && TaskCalls.include(view);
         call.mayHaveRun = view.kind() != CallHeader.GENERATED || isRetry;
         call.leaseHolder = Leases.holderOf(view);
-        call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
         pending.tag(call, pending.isCrowded() || call.holdsUpMuch());
+        if (relay.tasks.takes(call, view, session)) {
+            return;
+        }
+        call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         if (combiner.combines(call, view, session)) {
             pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
         } else {
@@ -214,7 +225,6 @@ final class CallRunner {
             part.becomePart(chain, index);
             chain.partsLeft++;
             beginNext(part);
-            chain.endsTask |= part.endsTask;
         }
         chain.dropCurrent();
         pending.charge(chain, chain.share);

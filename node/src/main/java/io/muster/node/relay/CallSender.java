@@ -166,7 +166,7 @@ final class CallSender {
         }
         IntSet slowGroups = new IntOpenHashSet();
         pending.forEachUnderWay(call -> {
-            if (pending.isAbandoned(call, now)) {
+            if (pending.isAbandoned(call)) {
                 pending.remove(call);
                 return;
             }

@@ -30,6 +30,9 @@ public interface Connection {
     /** The relay has taken all its frames. */
     default void resume() {}
 
+    /** For a trusted connection, which cannot move: this node cannot get its call through, though another might. */
+    default void onStuck() {}
+
     /** Closes once what was sent has been written. */
     void close();
 }

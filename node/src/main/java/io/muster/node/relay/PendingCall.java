@@ -18,7 +18,6 @@ final class PendingCall {
     /** This object and its place in the table. */
     private static final int BOOKKEEPING_BYTES = 192;
 
-    private static final long TASK_PATIENCE_MILLIS = 10_000;
     private static final int REUSED_BYTES = 256;
     private static final byte[] NO_BYTES = {};
 
@@ -64,7 +63,6 @@ final class PendingCall {
 
     boolean partFailed;
     boolean chained;
-    boolean endsTask;
 
     /** Whether the chain's later calls were dropped for lack of room, so that the client must send them again. */
     boolean cutShort;
@@ -176,11 +174,6 @@ final class PendingCall {
         }
     }
 
-    /** A task's chain goes on without its client, so that a worker's death does not cut its writes in two. */
-    boolean isAbandoned(long now) {
-        return Objects.requireNonNull(session).isClosed() && (!endsTask || now - receivedAt > TASK_PATIENCE_MILLIS);
-    }
-
     int weight() {
         return BOOKKEEPING_BYTES + (int) Footprint.ofArray(bytes.length) + heldReplies.array().length;
     }
@@ -285,7 +278,7 @@ final class PendingCall {
         combined = null;
         partIndex = -1;
         partsLeft = nextPart = 0;
-        partFailed = cutShort = endsTask = false;
+        partFailed = cutShort = false;
         if (chained) {
             heldReplies.clear();
         }

@@ -137,8 +137,10 @@ final class PendingCalls {
         return call.isPart() ? find(call.chainTag) : null;
     }
 
-    boolean isAbandoned(PendingCall call, long now) {
-        return call.isPart() ? chainOf(call) == null : call.isAbandoned(now);
+    boolean isAbandoned(PendingCall call) {
+        return call.isPart()
+                ? chainOf(call) == null
+                : Objects.requireNonNull(call.session).isClosed();
     }
 
     void remove(PendingCall call) {

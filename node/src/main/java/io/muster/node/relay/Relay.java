@@ -3,6 +3,8 @@ package io.muster.node.relay;
 import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.relay.PendingCalls.Share;
+import io.muster.node.tasks.Port;
+import io.muster.node.tasks.TaskDesks;
 import io.muster.protocol.ByteReader;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -33,8 +35,9 @@ public final class Relay {
     final Intake intake;
     final CallSender sender;
     final RelayCombiner combiner;
+    final TaskPort tasks;
+    final CallRunner runner;
 
-    private final CallRunner runner;
     private final ReplyQueue replies;
     private final LoneCaller loneCaller = new LoneCaller();
     private long lastAnsweredAt;
@@ -45,6 +48,7 @@ public final class Relay {
             int[] groupIds,
             RelayBudget budget,
             HomeCombiner homeCombiner,
+            TaskDesks desks,
             PathCounters counters,
             long staleStampMillis,
             RandomGenerator random,
@@ -59,6 +63,7 @@ public final class Relay {
         handedBack = new HandedBack(budget);
         sender = new CallSender(home, origin, groupIds, pending, budget, handedBack, counters, random);
         combiner = new RelayCombiner(this, homeCombiner.newPort());
+        tasks = new TaskPort(this, desks, thread);
         runner = new CallRunner(this, new Admission(home, staleStampMillis));
         replies = new ReplyQueue(runner::onReply);
     }
@@ -73,6 +78,10 @@ public final class Relay {
     /** A connection from inside the node, which needs no hello and is never told to move. */
     public Session openTrusted(Connection connection, Role role) {
         return new Session(this, connection, _ -> role, role);
+    }
+
+    public Port taskPort() {
+        return tasks;
     }
 
     public Sessions sessions() {
@@ -98,6 +107,7 @@ public final class Relay {
                 || !handedBack.isEmpty()
                 || !intake.isIdle()
                 || !combiner.isIdle()
+                || !tasks.isIdle()
                 || replies.hasBulk();
     }
 
@@ -108,7 +118,7 @@ public final class Relay {
 
     /** How soon calls that are being combined need a turn, or {@link Long#MAX_VALUE}. */
     public long nanosUntilDue() {
-        return combiner.nanosUntilDue();
+        return Math.min(combiner.nanosUntilDue(), tasks.nanosUntilDue());
     }
 
     /**
@@ -132,6 +142,7 @@ public final class Relay {
         sender.scanIfDue(now);
         intake.turn(now);
         combiner.turn(now);
+        tasks.turn();
         sender.flush();
         writes.endTurn();
         reader.release();

@@ -256,6 +256,16 @@ public final class Session {
         }
     }
 
+    /** Makes one of the node's own calls, whose bytes are kept. */
+    void make(PendingCalls.Share share, ByteWriter call) {
+        unanswered++;
+        relay.onCall(this, share, 0, false, call.array(), 0, call.size(), true);
+    }
+
+    void onStuck() {
+        connection.onStuck();
+    }
+
     void tellToMoveOn() {
         if (role != null && !closed && !toldToMove) {
             toldToMove = true;

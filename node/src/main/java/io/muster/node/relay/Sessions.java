@@ -59,6 +59,8 @@ public final class Sessions {
     void tellToMoveOn(Session session) {
         if (sessions.contains(session)) {
             session.tellToMoveOn();
+        } else {
+            session.onStuck();
         }
     }
 }

@@ -93,7 +93,7 @@ final class WaitingCalls {
                 break;
             }
             nextPlace = PendingCalls.placeOf(call.tag) + 1;
-            if (pending.isAbandoned(call, now)) {
+            if (pending.isAbandoned(call)) {
                 pending.remove(call);
             } else if (mustMakeWay(call)) {
                 handBack(call, Objects.requireNonNull(call.session));

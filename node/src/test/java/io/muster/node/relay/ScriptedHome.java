@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
+import io.muster.node.tasks.TaskDesks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +25,7 @@ final class ScriptedHome implements Home {
                 new int[] {0},
                 new RelayBudget(budgetBytes),
                 new HomeCombiner(() -> 0, 0),
+                new TaskDesks(() -> 0, 0),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

@@ -105,6 +105,15 @@ public final class Total {
         return merged != null ? merged : mergeTermsInto(Accumulator.of(terms.get(0)), 1);
     }
 
+    /** An equal total whose overflow is checked exactly. This one must not be used again. */
+    public Total asOneOperand() {
+        if (merge != Merge.SUM || layout.type().isFloating() || loneOperand() != null) {
+            return this;
+        }
+        byte[] result = toAccumulator().encodeResult();
+        return new Total(merge, Operand.read(new ByteReader(result, 1, result.length - 1)));
+    }
+
     /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */
     public long roomToStart(boolean beforeVersion3) {
         if (!isFloatingSum() || loneOperand() != null) {

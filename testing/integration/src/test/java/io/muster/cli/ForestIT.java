@@ -71,13 +71,9 @@ class ForestIT {
                     new Shell(scratch).with("MUSTER_CLUSTER", cluster.node(0).address());
             shell.run("namespace create run").succeeds();
             // Task 0 is marked as done, though it has merged nothing.
-            String id = shell.run("call tasks count/0 join 8 1 true cheat 1000 1 --namespace run")
-                    .succeeds()
-                    .split(",", -1)[0];
-            shell.run("call tasks count/0 commit", id, "0", "1", "[]", "--namespace", "run")
+            shell.run("call tasks count/0 claim 8 1 true 0 cheat 1000 1 false --namespace run")
                     .succeeds();
-            shell.run("call tasks count/0 finish", id, "0", "--namespace", "run")
-                    .succeeds();
+            shell.run("call tasks count/0 finish 8 1 0 [] --namespace run").succeeds();
             Shell.Result result = shell.run("forest --workers 2 --trees 2 --depth 1 --namespace run");
             assertThat(result.status()).isEqualTo(1);
             assertThat(result.out()).contains("DIFFERENT");

@@ -46,7 +46,7 @@ class MonitoringIT {
         muster.awaitAsync("barrier", "epoch", "await", 4, 0, 0);
         muster.awaitAsync("barrier", "epoch", "await", 4, 2, 0);
         night.awaitAsync("barrier", MARKUP, "await", 3);
-        night.call("tasks", "level-3", "join", 400, 1, true, MARKUP, 1, 1);
+        night.call("tasks", "level-3", "claim", 400, 1, true, 0, MARKUP, 1, 1, false);
         while (!overview().at("/barriers").findValuesAsText("arrived").equals(List.of("2", "1"))) {
             Thread.sleep(100);
         }

@@ -56,7 +56,7 @@ class SeedsTest {
                         "round made by allreduce",
                         "task's worker died for good",
                         "task's worker thawed",
-                        "tasks aborted, as a cut-off attempt differed",
+                        "task attempted again",
                         "task run completed",
                         "call failed beside one that succeeded",
                         "chain broken",

@@ -9,6 +9,7 @@ import io.muster.state.Envelope;
 import io.muster.state.Floors;
 import io.muster.state.GroupState;
 import io.muster.state.HotObject;
+import io.muster.state.LooseEnd;
 import io.muster.state.Objection;
 import io.muster.state.Replies;
 import io.muster.state.Room;
@@ -156,6 +157,11 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public List<List<?>> checkLeases(boolean renewAll) {
             return state.checkLeases(renewAll);
+        }
+
+        @Override
+        public List<LooseEnd> looseEnds() {
+            return state.looseEnds();
         }
 
         @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.muster.client.Muster;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
-import io.muster.protocol.Status;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
@@ -71,11 +70,6 @@ final class TaskLevel {
 
     /** Checks how the level ended for this client, and then goes on. */
     void check(Result ending, SimulatedClient client, Runnable next) {
-        if (ending.status() == Status.ABORTED) {
-            world.count(client, "tasks aborted, as a cut-off attempt differed");
-            next.run();
-            return;
-        }
         require(ending.isOk(), client + " ended with " + ending);
         Muster muster = client.muster();
         List<CompletableFuture<@Nullable Object>> reads = List.of(

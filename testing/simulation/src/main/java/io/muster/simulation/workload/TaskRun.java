@@ -73,6 +73,7 @@ public final class TaskRun implements Workload {
         TaskLevel level = levels.get(number);
         Tasks tasks = level.tasks(worker.muster())
                 .withLease(Duration.ofMillis(leaseMillis))
+                .withMaxAttempts(1000)
                 .inBatchesOf(dice.oneOf(1, 1, 3))
                 .heldBy(worker.toString());
         boolean[] left = {false};

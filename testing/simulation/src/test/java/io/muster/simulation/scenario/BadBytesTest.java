@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.muster.client.engine.Operations;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
@@ -55,7 +56,12 @@ class BadBytesTest extends Story {
             List.of("map", "m", "page", "k", 5),
             List.of("barrier", "b", "await", 3, "party", 0),
             List.of("allreduce", "r", "reduce", 2, 0, 0, "sum", new double[] {0.5, -3}),
-            List.of("tasks", "t", "join", 8, 1, true, "worker", 1000, 1),
+            List.of("tasks", "t", "claim", 8, 1, true, 0, "worker", 1000, 1, false, new long[] {3}),
+            List.of("tasks", "t", "finish", 8, 1, 3, List.of(Operations.encode("map", "m", "merge", "k", new long[] {
+                1, 2
+            }))),
+            List.of("tasks", "t", "stage", 8, 1, 0, 0, List.of(Operations.encode("counter", "c", "add", 1))),
+            List.of("tasks", "t", "finish", 8, 1, 4, new long[] {9, 0, 5, 1}),
             List.of("latch", "l", "init", 2),
             List.of("queue", "q", "take"),
             List.of("semaphore", "s", "acquire", 1, 50),

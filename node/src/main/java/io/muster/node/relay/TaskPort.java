@@ -1,0 +1,168 @@
+package io.muster.node.relay;
+
+import io.muster.node.relay.PendingCalls.Share;
+import io.muster.node.tasks.Port;
+import io.muster.node.tasks.TaskDesks;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Frames;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** A relay's part in tasks: it hands workers' calls to the node's desks, and makes the desks' own calls. */
+final class TaskPort implements Port {
+    private final Relay relay;
+    private final TaskDesks desks;
+    private final Executor thread;
+    private final Deque<Runnable> due = new ArrayDeque<>();
+    private final List<LongSupplier> alarms = new ArrayList<>();
+
+    /** Each has one call under way at most, so that a call that waits holds up the freeing of no other's result. */
+    private final Deque<Identity> freeIdentities = new ArrayDeque<>();
+
+    private long nanosUntilAlarm = Long.MAX_VALUE;
+
+    private record Identity(long high, long low, long sequence) {}
+
+    TaskPort(Relay relay, TaskDesks desks, Executor thread) {
+        this.relay = relay;
+        this.desks = desks;
+        this.thread = thread;
+    }
+
+    /** Takes the call that the view is on, if it is for a desk. It then waits without its bytes. */
+    boolean takes(PendingCall call, CallView view, Session session) {
+        if (session.role().isNode() || !TaskDesks.takes(view)) {
+            return false;
+        }
+        desks.accept(view, this, call.tag, session::isClosed);
+        call.slot = call.group = -1;
+        call.receivedAt = relay.home.nowMillis();
+        call.dropCurrent();
+        relay.pending.charge(call, Share.WAITING);
+        return true;
+    }
+
+    void turn() {
+        while (!alarms.isEmpty() || !due.isEmpty()) {
+            nanosUntilAlarm = Long.MAX_VALUE;
+            alarms.removeIf(alarm -> {
+                long left = alarm.getAsLong();
+                nanosUntilAlarm = left < 0 ? nanosUntilAlarm : Math.min(nanosUntilAlarm, Math.max(1, left));
+                return left < 0;
+            });
+            if (due.isEmpty()) {
+                return;
+            }
+            while (!due.isEmpty()) {
+                due.remove().run();
+            }
+        }
+        nanosUntilAlarm = Long.MAX_VALUE;
+    }
+
+    long nanosUntilDue() {
+        return due.isEmpty() ? nanosUntilAlarm : 0;
+    }
+
+    boolean isIdle() {
+        return due.isEmpty() && alarms.isEmpty();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+        thread.execute(action);
+    }
+
+    @Override
+    public void atEndOfTurn(Runnable action) {
+        due.add(action);
+    }
+
+    @Override
+    public void poll(LongSupplier alarm) {
+        alarms.add(alarm);
+    }
+
+    @Override
+    public void answer(long tag, byte[] result) {
+        relay.runner.onDeskAnswer(tag, result);
+    }
+
+    @Override
+    public void moveOn(long tag) {
+        PendingCall call = relay.pending.find(tag);
+        if (call != null) {
+            relay.sessions.tellToMoveOn(Objects.requireNonNull(call.session));
+        }
+    }
+
+    /** It does not wait its turn among the clients, but is charged like theirs, so the relay stops reading. */
+    @Override
+    public void call(ByteWriter call, Runnable stuck, Consumer<byte[]> result) {
+        due.add(() -> {
+            Share share = call.size() >= relay.budget.bulkCallBytes
+                    ? Share.BULK
+                    : call.size() < PendingCall.SMALL_BYTES ? Share.RESERVE : Share.COMMON;
+            relay.openTrusted(new Answer(stuck, result), Role.NODE).make(share, call);
+        });
+    }
+
+    @Override
+    public void callOnce(
+            long namespace, long waitLimitMillis, ByteWriter operation, Runnable stuck, Consumer<byte[]> result) {
+        Identity id = freeIdentities.isEmpty() ? new Identity(random(), random(), 1) : freeIdentities.pop();
+        ByteWriter call = new ByteWriter(64 + operation.size());
+        CallHeader.generated(
+                call, 0, namespace, waitLimitMillis, id.high, id.low, id.sequence, id.sequence, relay.clusterTime());
+        call(call.raw(operation.array(), 0, operation.size()), stuck, outcome -> {
+            freeIdentities.push(new Identity(id.high, id.low, id.sequence + 1));
+            result.accept(outcome);
+        });
+    }
+
+    @Override
+    public long random() {
+        return relay.random.nextLong();
+    }
+
+    /** The connection of one of the desks' calls. */
+    private final class Answer implements Connection {
+        private final Runnable stuck;
+        private final Consumer<byte[]> result;
+
+        Answer(Runnable stuck, Consumer<byte[]> result) {
+            this.stuck = stuck;
+            this.result = result;
+        }
+
+        @Override
+        public void send(byte[] frames, int length) {
+            ByteReader reply = new ByteReader(frames, Integer.BYTES, length - Integer.BYTES);
+            if (reply.u8() == Frames.REPLY) {
+                reply.varint(); // The request id.
+                reply.varint(); // The cluster time.
+                byte[] outcome = reply.raw(reply.remaining());
+                due.add(() -> result.accept(outcome));
+            }
+        }
+
+        @Override
+        public void onStuck() {
+            if (!due.contains(stuck)) {
+                due.add(stuck);
+            }
+        }
+
+        @Override
+        public void close() {}
+    }
+}

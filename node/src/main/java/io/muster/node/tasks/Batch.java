@@ -1,0 +1,119 @@
+package io.muster.node.tasks;
+
+import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+
+import io.muster.objects.Results;
+import io.muster.protocol.Status;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Attempts at different tasks that count together or not at all, on their way from a desk to their objects. While it is
+ * open, its desk's lock guards it. From then on it belongs to the thread that sends it.
+ */
+final class Batch {
+    final List<Caller> members = new ArrayList<>();
+    final IntSet tasks = new IntOpenHashSet();
+    final Piles piles;
+    final long openedAt;
+
+    long lastJoinedAt;
+
+    /** How many members' writes are being added, outside the lock. */
+    int adding;
+
+    boolean sealed;
+
+    private final Desk desk;
+
+    Batch(Desk desk, Piles piles, long now) {
+        this.desk = desk;
+        this.piles = piles;
+        openedAt = now;
+    }
+
+    void add(Caller member, long now) {
+        members.add(member);
+        tasks.add(member.task);
+        lastJoinedAt = now;
+    }
+
+    void send(Port port) {
+        long id = newId(port);
+        piles.stage(port, desk.set, id, 0, members.getFirst().worker, this::moveOn, staged -> {
+            byte[] failure = staged.failure();
+            if (failure == null) {
+                commit(port, id, staged.receipts(), Caller.SEND_AGAIN);
+            } else {
+                // Only this node knows of the batch, so nobody will ask for its commit.
+                new StagedBatch(port, desk.set, id, staged.receipts(), () -> {}).discard();
+                fail(port, failure);
+            }
+        });
+    }
+
+    static long newId(Port port) {
+        return Math.max(1, port.random() & Long.MAX_VALUE);
+    }
+
+    /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
+    void commit(Port port, long id, long[] receipts, byte[] again) {
+        long[] numbers = members.stream().mapToLong(member -> member.task).toArray();
+        StagedBatch staged = new StagedBatch(port, desk.set, id, receipts, this::moveOn);
+        var decide = desk.set.operation("decide", desk.count, id, numbers, receipts);
+        port.callOnce(desk.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
+            if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof long[] decision)) {
+                if (result[0] == Status.ABORTED.code() || result[0] == Status.DELETED.code()) {
+                    staged.discard();
+                }
+                fail(port, result);
+                return;
+            }
+            desk.noteUnclaimed(decision[1]);
+            if (decision[0] == 0) {
+                staged.discard();
+                refused(port, decision, again);
+            } else if (receipts.length == 0) {
+                desk.onEnded(port, members, false);
+            } else {
+                staged.apply(applied -> applied(port, applied));
+            }
+        });
+    }
+
+    private void applied(Port port, byte[] result) {
+        if (SetAddress.isOk(result)) {
+            desk.onEnded(port, members, Arrays.equals(result, Results.of(true)));
+        } else {
+            fail(port, result);
+        }
+    }
+
+    /** The others' writes are in totals with the losers', so they must come again. */
+    private void refused(Port port, long[] decision, byte[] again) {
+        IntSet lost = new IntOpenHashSet();
+        for (int i = 2; i < decision.length; i++) {
+            lost.add((int) decision[i]);
+        }
+        List<Caller> others =
+                members.stream().filter(member -> !lost.contains(member.task)).toList();
+        desk.expectAgain(others);
+        Caller.answer(others, again);
+        desk.onEnded(
+                port,
+                members.stream().filter(member -> lost.contains(member.task)).toList(),
+                false);
+    }
+
+    private void fail(Port port, byte[] result) {
+        Caller.fail(members, result);
+        desk.onEnded(port, List.of(), false);
+    }
+
+    private void moveOn() {
+        Caller.moveOn(members);
+    }
+}

@@ -1,0 +1,78 @@
+package io.muster.node.tasks;
+
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A worker's call that waits at a desk. */
+final class Caller {
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+    static final int NO_TASK = -1;
+    static final byte[] SEND_AGAIN = Status.LATER.result("the node has not kept the call's arguments");
+
+    final Port port;
+    final long tag;
+    final long worker;
+    final boolean isRetry;
+
+    /** When its wait limit passes, in nanoseconds. */
+    final long deadline;
+
+    /** Whether its connection has ended. It is only a hint on other threads than the port's. */
+    final BooleanSupplier gone;
+
+    /** The task that it finishes. */
+    int task = NO_TASK;
+
+    /** The worker's number and its claim, as the set reads them, if it wants tasks. */
+    byte @Nullable [] claim;
+
+    int tasksWanted;
+
+    /** What it is told. It is set by whoever takes the caller from its desk. */
+    private byte[] result = SEND_AGAIN;
+
+    Caller(Port port, long tag, long worker, boolean isRetry, long deadline, BooleanSupplier gone) {
+        this.port = port;
+        this.tag = tag;
+        this.worker = worker;
+        this.isRetry = isRetry;
+        this.deadline = deadline;
+        this.gone = gone;
+    }
+
+    static void answer(Collection<Caller> callers, byte[] result) {
+        answer(callers, _ -> result);
+    }
+
+    static void answer(Collection<Caller> callers, Function<Caller, byte[]> results) {
+        callers.forEach(caller -> caller.result = results.apply(caller));
+        onTheirThreads(callers, (port, caller) -> port.answer(caller.tag, caller.result));
+    }
+
+    /** Passes on the refusal of a call that was made for them. After any other failure, they must ask again. */
+    static void fail(Collection<Caller> callers, byte[] result) {
+        Status status = Status.of(result[0]);
+        answer(
+                callers,
+                status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.DROPPED ? result : SEND_AGAIN);
+    }
+
+    static void moveOn(Collection<Caller> callers) {
+        onTheirThreads(callers, (port, caller) -> port.moveOn(caller.tag));
+    }
+
+    private static void onTheirThreads(Collection<Caller> callers, BiConsumer<Port, Caller> action) {
+        Map<Port, List<Caller>> byPort = new LinkedHashMap<>();
+        callers.forEach(caller ->
+                byPort.computeIfAbsent(caller.port, _ -> new ArrayList<>()).add(caller));
+        byPort.forEach((port, own) -> port.execute(() -> own.forEach(caller -> action.accept(port, caller))));
+    }
+}

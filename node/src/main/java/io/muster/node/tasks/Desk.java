@@ -1,0 +1,182 @@
+package io.muster.node.tasks;
+
+import io.muster.objects.Results;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers the attempts that a node's workers make at one set's tasks into batches. All the node's relays share it. Its
+ * lock, which also guards its {@link Claims}, is never held while writes are added up or encoded.
+ */
+final class Desk {
+    private static final int MOST_MEMBERS = 8192;
+    private static final int MOST_PILES = 16_384;
+
+    /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
+    private static final long NANOS_PER_BYTE = 4;
+
+    private static final long LONGEST_WAIT_NANOS = 100_000_000;
+
+    /** How often a batch that waits for the one before it looks again. */
+    private static final long RETRY_NANOS = 250_000;
+
+    final SetAddress set;
+    final int count;
+
+    private final TaskDesks node;
+    private final Claims claims;
+
+    /** An attempt that another may beat would take its whole batch with it, so those are kept apart. */
+    private @Nullable Batch contested;
+
+    private @Nullable Batch uncontested;
+    private int batchesUnderWay;
+    private long usedAt;
+
+    Desk(TaskDesks node, SetAddress set, int count) {
+        this.node = node;
+        this.set = set;
+        this.count = count;
+        claims = new Claims(this, node);
+        usedAt = node.nanos();
+    }
+
+    synchronized void claim(Caller caller) {
+        usedAt = node.nanos();
+        claims.hasReturned(caller.worker);
+        claims.add(caller.port, caller);
+    }
+
+    /** Keeps none of the writes' bytes. */
+    void finish(Caller caller, List<Write> writes) {
+        Batch batch = join(caller);
+        batch.piles.add(writes);
+        synchronized (this) {
+            if (--batch.adding == 0 && batch.sealed) {
+                caller.port.atEndOfTurn(() -> batch.send(caller.port));
+            }
+            sealThoseDue(caller.port, false);
+        }
+    }
+
+    /** For an attempt that was too large for one call, and has been staged in parts as a batch of its own. */
+    synchronized void finishStaged(Caller caller, long id, long[] receipts) {
+        usedAt = node.nanos();
+        claims.hasReturned(caller.worker);
+        Batch batch = new Batch(this, node.newPiles(), usedAt);
+        batch.add(caller, usedAt);
+        batchesUnderWay++;
+        batch.commit(caller.port, id, receipts, Results.of(false));
+    }
+
+    private synchronized Batch join(Caller caller) {
+        usedAt = node.nanos();
+        boolean isContested = claims.hasReturned(caller.worker) || caller.isRetry;
+        Batch batch = isContested ? contested : uncontested;
+        if (batch != null && batch.tasks.contains(caller.task)) {
+            seal(caller.port, batch);
+            batch = null;
+        }
+        if (batch == null) {
+            Batch opened = new Batch(this, node.newPiles(), usedAt);
+            caller.port.poll(() -> sealIfDue(caller.port, opened));
+            contested = isContested ? opened : contested;
+            uncontested = isContested ? uncontested : opened;
+            batch = opened;
+        }
+        batch.add(caller, usedAt);
+        batch.adding++;
+        return batch;
+    }
+
+    /** The timer is left to the thread that opened a batch, unless there is a reason to look at it now. */
+    void sealThoseDue(Port port, boolean byTimeToo) {
+        for (Batch batch : new Batch[] {contested, uncontested}) {
+            if (batch != null && (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0))) {
+                seal(port, batch);
+            }
+        }
+    }
+
+    private synchronized long sealIfDue(Port port, Batch batch) {
+        long left = batch.sealed || isComplete(batch) ? 0 : nanosLeft(batch);
+        if (left <= 0 && !batch.sealed) {
+            seal(port, batch);
+        }
+        return left <= 0 ? -1 : left;
+    }
+
+    private boolean isComplete(Batch batch) {
+        return !claims.expectsAttempts()
+                || batch.members.size() >= MOST_MEMBERS
+                || batch.piles.size() >= MOST_PILES
+                || node.isCrowded();
+    }
+
+    /**
+     * The fallback, for when workers that were given tasks are slow or dead. While tasks are left to claim, waiting keeps
+     * workers from them, so it is cut shorter.
+     */
+    private long nanosLeft(Batch batch) {
+        long now = node.nanos();
+        long cost = NANOS_PER_BYTE * batch.piles.bytes();
+        long left = batch.lastJoinedAt + cost / 2 - now;
+        if (!claims.isExhausted()) {
+            left = Math.min(left, batch.openedAt + 4 * cost - now);
+        }
+        if (batchesUnderWay > (cost < RETRY_NANOS ? 1 : 0)) {
+            left = Math.max(left, RETRY_NANOS);
+        }
+        return Math.min(left, batch.openedAt + LONGEST_WAIT_NANOS - now);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void seal(Port port, Batch batch) {
+        batch.sealed = true;
+        batchesUnderWay++;
+        contested = contested == batch ? null : contested;
+        uncontested = uncontested == batch ? null : uncontested;
+        if (batch.adding == 0) {
+            port.atEndOfTurn(() -> batch.send(port));
+        }
+    }
+
+    synchronized void noteUnclaimed(long unclaimed) {
+        claims.noteUnclaimed(unclaimed);
+    }
+
+    synchronized void expectAgain(List<Caller> callers) {
+        callers.forEach(caller -> claims.expect(caller.worker));
+    }
+
+    /** A batch has ended, and the tasks of these members are done, by their attempts or by others'. */
+    synchronized void onEnded(Port port, List<Caller> members, boolean allDone) {
+        batchesUnderWay--;
+        if (allDone) {
+            Caller.answer(members, Results.NULL);
+            claims.end(Results.NULL);
+        } else {
+            List<Caller> leaving = new ArrayList<>();
+            for (Caller member : members) {
+                if (member.claim == null) {
+                    leaving.add(member);
+                    claims.expect(member.worker); // It has more tasks, unless it is leaving.
+                } else {
+                    claims.add(port, member);
+                }
+            }
+            Caller.answer(leaving, Claims.NO_TASKS);
+        }
+        sealThoseDue(port, true);
+    }
+
+    /** Whether nobody waits here, and nobody has come since then. A desk that is dropped too soon still works. */
+    synchronized boolean isUnusedSince(long time) {
+        return batchesUnderWay == 0
+                && contested == null
+                && uncontested == null
+                && claims.isEmpty()
+                && (usedAt - time < 0 || !claims.expectsAttempts());
+    }
+}

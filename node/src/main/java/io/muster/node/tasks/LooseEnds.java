@@ -1,0 +1,82 @@
+package io.muster.node.tasks;
+
+import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+
+import io.muster.protocol.Status;
+import io.muster.state.LooseEnd;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Takes up, for the groups that this node leads, the batches whose own nodes have died or stalled. Whatever fails here
+ * is found again by a later search. The node thread owns it.
+ */
+public final class LooseEnds {
+    private static final long SEARCH_EVERY_MILLIS = 250;
+    private static final int MOST_UNDER_WAY = 256;
+    private static final Runnable STAY = () -> {};
+
+    private final TaskDesks desks;
+    private final Port port;
+    private final Supplier<List<LooseEnd>> search;
+    private final Set<Job> underWay = new HashSet<>();
+    private long nextSearchAt;
+
+    private record Job(SetAddress set, long batch, boolean applies) {
+        static Job of(LooseEnd end) {
+            return new Job(SetAddress.of(end.namespace(), end.set()), end.batch(), end instanceof LooseEnd.Unapplied);
+        }
+    }
+
+    public LooseEnds(TaskDesks desks, Port port, Supplier<List<LooseEnd>> search) {
+        this.desks = desks;
+        this.port = port;
+        this.search = search;
+    }
+
+    public void tick(long now) {
+        if (now < nextSearchAt) {
+            return;
+        }
+        nextSearchAt = now + SEARCH_EVERY_MILLIS;
+        desks.dropUnused();
+        Map<Job, List<LooseEnd>> jobs =
+                search.get().stream().collect(Collectors.groupingBy(Job::of, LinkedHashMap::new, Collectors.toList()));
+        jobs.forEach((job, ends) -> {
+            long alike = underWay.stream()
+                    .filter(other -> other.applies == job.applies)
+                    .count();
+            if (alike < MOST_UNDER_WAY && underWay.add(job)) {
+                switch (ends.getFirst()) {
+                    case LooseEnd.Unapplied batch ->
+                        new StagedBatch(port, job.set, job.batch, batch.receipts(), STAY)
+                                .apply(_ -> underWay.remove(job));
+                    case LooseEnd.Unsettled piece -> settle(job, piece.worker(), ends);
+                }
+            }
+        });
+    }
+
+    /** If the name is not a set's, there is nobody to commit the batch. */
+    private void settle(Job job, long worker, List<LooseEnd> pieces) {
+        port.callOnce(
+                job.set.namespace(), NO_WAIT_LIMIT, job.set.operation("settle", job.batch, worker), STAY, result -> {
+                    underWay.remove(job);
+                    if (SetAddress.isOk(result)
+                            ? Boolean.FALSE.equals(SetAddress.valueOf(result))
+                            : result[0] == Status.WRONG_TYPE.code()) {
+                        LongArrayList receipts = new LongArrayList();
+                        pieces.stream()
+                                .map(LooseEnd.Unsettled.class::cast)
+                                .forEach(piece -> new Receipt(piece.turn(), piece.slot(), 0).addTo(receipts));
+                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), STAY).discard();
+                    }
+                });
+    }
+}

@@ -1,0 +1,25 @@
+package io.muster.node.tasks;
+
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Names one staged piece of a batch. Pieces are applied turn by turn, and those of one turn side by side. */
+record Receipt(long turn, long slot, long ticket) {
+    static final int LONGS = 3;
+
+    void addTo(LongList receipts) {
+        receipts.add(turn);
+        receipts.add(slot);
+        receipts.add(ticket);
+    }
+
+    /** In the order of their turns. */
+    static List<Receipt> listOf(long[] receipts) {
+        return IntStream.range(0, receipts.length / LONGS)
+                .mapToObj(i -> new Receipt(receipts[LONGS * i], receipts[LONGS * i + 1], receipts[LONGS * i + 2]))
+                .sorted(Comparator.comparingLong(Receipt::turn))
+                .toList();
+    }
+}

@@ -1,0 +1,110 @@
+package io.muster.node.tasks;
+
+import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.state.Staging;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Carries out a set's decision on a batch's staged pieces. Any number of nodes may do so at once: a piece that is gone
+ * has been applied, or can no longer matter. It runs on its port's thread.
+ */
+final class StagedBatch {
+    private final Port port;
+    private final SetAddress set;
+    private final long batch;
+    private final List<Receipt> receipts;
+    private final Runnable stuck;
+
+    StagedBatch(Port port, SetAddress set, long batch, long[] receipts, Runnable stuck) {
+        this.port = port;
+        this.set = set;
+        this.batch = batch;
+        this.receipts = Receipt.listOf(receipts);
+        this.stuck = stuck;
+    }
+
+    /** For a batch that is committed. Its result says whether all tasks are done, or is ABORTED if a write was refused. */
+    void apply(Consumer<byte[]> then) {
+        applyFrom(0, then);
+    }
+
+    /** For a batch that will never be committed. */
+    void discard() {
+        callEach(receipts, this::discarding, _ -> {});
+    }
+
+    private void applyFrom(int first, Consumer<byte[]> then) {
+        if (first == receipts.size()) {
+            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
+            return;
+        }
+        int end = endOfTurn(first);
+        callEach(receipts.subList(first, end), this::applying, problems -> {
+            if (problems.isEmpty()) {
+                applyFrom(end, then);
+            } else if (SetAddress.isOk(problems.getFirst())) {
+                abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, then);
+            } else {
+                then.accept(problems.getFirst());
+            }
+        });
+    }
+
+    /** The later turns go before the failed piece does, or another node could take that for applied and go on to them. */
+    private void abort(String reason, int later, Consumer<byte[]> then) {
+        callEach(receipts.subList(later, receipts.size()), this::discarding, problems -> {
+            if (!problems.isEmpty()) {
+                then.accept(problems.getFirst());
+                return;
+            }
+            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch, reason), stuck, result -> {
+                if (SetAddress.isOk(result)) {
+                    discard();
+                }
+                then.accept(SetAddress.isOk(result) ? Status.ABORTED.result(reason) : result);
+            });
+        });
+    }
+
+    private int endOfTurn(int first) {
+        int end = first;
+        while (end < receipts.size()
+                && receipts.get(end).turn() == receipts.get(first).turn()) {
+            end++;
+        }
+        return end;
+    }
+
+    private ByteWriter applying(Receipt piece) {
+        return set.stagingCall(piece.slot(), Staging.APPLY, 0, batch, piece.turn(), piece.ticket());
+    }
+
+    private ByteWriter discarding(Receipt piece) {
+        return set.stagingCall(piece.slot(), Staging.DISCARD, 0, batch, piece.turn());
+    }
+
+    /** Goes on, once all have been answered, with the results that are not null. */
+    private void callEach(List<Receipt> pieces, Function<Receipt, ByteWriter> call, Consumer<List<byte[]>> then) {
+        List<byte[]> problems = new ArrayList<>();
+        int[] left = {pieces.size()};
+        if (pieces.isEmpty()) {
+            then.accept(problems);
+        }
+        for (Receipt piece : pieces) {
+            port.call(call.apply(piece), stuck, result -> {
+                if (!SetAddress.isOk(result) || SetAddress.valueOf(result) != null) {
+                    problems.add(result);
+                }
+                if (--left[0] == 0) {
+                    then.accept(problems);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.muster.node.tasks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.Arguments;
+import io.muster.objects.Refusal;
+import io.muster.objects.tasks.Claim;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import io.muster.protocol.Values;
+import io.muster.state.Slots;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/** Takes workers' calls of {@code claim}, {@code stage} and {@code finish} to the node's desk for their set. Thread-safe. */
+public final class TaskDesks {
+    private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
+    private static final Set<String> WORKERS_METHODS = Set.of("claim", "stage", "finish");
+    private static final Set<String> NODES_METHODS =
+            Set.of("grant", "watch", "decide", "applied", "settle", "join", "commit");
+    private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
+
+    private final Map<Key, Desk> desks = new ConcurrentHashMap<>();
+    private final AtomicLong heldBytes = new AtomicLong();
+    private final LongSupplier nanoClock;
+    private final long maxBytes;
+
+    private record Key(SetAddress set, int count) {}
+
+    /** Writes that have yet to be staged take about {@code maxBytes} at most. */
+    public TaskDesks(LongSupplier nanoClock, long maxBytes) {
+        this.nanoClock = nanoClock;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Whether a client's call ends here, instead of going to the set. */
+    public static boolean takes(CallView call) {
+        if (!call.type().is(TYPE)) {
+            return false;
+        }
+        String method = call.method().toString();
+        return WORKERS_METHODS.contains(method) || NODES_METHODS.contains(method);
+    }
+
+    /** Keeps none of the call's bytes. It is answered through the port. */
+    public void accept(CallView call, Port port, long tag, BooleanSupplier gone) {
+        String method = call.method().toString();
+        try {
+            if (!WORKERS_METHODS.contains(method)) {
+                throw new Refusal(Status.DENIED, "only nodes may call tasks " + method);
+            }
+            if (call.isWithdrawal()) {
+                throw new Refusal(Status.WITHDRAWN, "the call was taken back");
+            }
+            ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+            Arguments arguments = new Arguments(method, in);
+            SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
+            Key key = new Key(set, (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE));
+            long limit = call.waitLimitMillis();
+            long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
+                    ? Caller.NO_DEADLINE
+                    : nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
+            Caller caller = new Caller(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
+            switch (method) {
+                case "claim" -> {
+                    readClaim(caller, arguments, in);
+                    deskOf(key).claim(caller);
+                }
+                case "stage" -> stage(set, caller, arguments);
+                default -> finish(key, caller, arguments, in);
+            }
+        } catch (Refusal e) {
+            port.atEndOfTurn(() -> port.answer(tag, e.result()));
+        } catch (MalformedException e) {
+            byte[] result = Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+            port.atEndOfTurn(() -> port.answer(tag, result));
+        }
+    }
+
+    private void finish(Key key, Caller caller, Arguments arguments, ByteReader in) {
+        caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
+        long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
+        List<Write> writes = staged == null ? readWrites(arguments) : List.of();
+        if (in.hasMore()) {
+            readClaim(caller, arguments, in);
+        }
+        if (staged == null) {
+            deskOf(key).finish(caller, writes);
+        } else {
+            deskOf(key).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
+        }
+    }
+
+    /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
+    private void stage(SetAddress set, Caller caller, Arguments arguments) {
+        long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
+        int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
+        List<Write> writes = readWrites(arguments);
+        arguments.end();
+        long batch = given == 0 ? Batch.newId(caller.port) : given;
+        Piles piles = newPiles();
+        piles.add(writes);
+        List<Caller> callers = List.of(caller);
+        caller.port.atEndOfTurn(() ->
+                piles.stage(caller.port, set, batch, part, caller.worker, () -> Caller.moveOn(callers), staged -> {
+                    byte[] failure = staged.failure();
+                    if (failure == null) {
+                        LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
+                        Caller.answer(callers, Values.result(all.toArray()));
+                    } else {
+                        Caller.fail(callers, failure);
+                    }
+                }));
+    }
+
+    private List<Write> readWrites(Arguments arguments) {
+        if (heldBytes.get() > maxBytes) {
+            throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
+        }
+        return Write.readAll(arguments);
+    }
+
+    private static long[] readStaged(Arguments arguments) {
+        long[] staged = arguments.longs("WRITES");
+        boolean valid = staged.length % Receipt.LONGS == 1 && staged.length <= 1 + Receipt.LONGS * TaskCalls.MAX_WRITES;
+        if (!valid
+                || Arrays.stream(staged).anyMatch(number -> number < 0)
+                || Receipt.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
+                        .anyMatch(receipt -> receipt.slot() >= Slots.COUNT)) {
+            throw arguments.bad("WRITES must be a list, or a batch and the receipts that 'stage' returned for it");
+        }
+        return staged;
+    }
+
+    /** It is checked here, since a bad one would spoil the call that it shares. */
+    private static void readClaim(Caller caller, Arguments arguments, ByteReader in) {
+        int start = in.position();
+        Claim claim = Claim.read(caller.worker, arguments);
+        arguments.end();
+        ByteWriter out = new ByteWriter(16 + in.position() - start);
+        Values.write(out, caller.worker);
+        caller.claim = out.raw(in.array(), start, in.position() - start).toArray();
+        caller.tasksWanted = claim.tasks();
+    }
+
+    private Desk deskOf(Key key) {
+        Desk desk = desks.get(key);
+        return desk != null ? desk : desks.computeIfAbsent(key, _ -> new Desk(this, key.set, key.count));
+    }
+
+    void dropUnused() {
+        long time = nanos() - UNUSED_NANOS;
+        desks.values().removeIf(desk -> desk.isUnusedSince(time));
+    }
+
+    Piles newPiles() {
+        return new Piles(heldBytes);
+    }
+
+    /** Whether batches must be sent on at once, for lack of memory. */
+    boolean isCrowded() {
+        return heldBytes.get() > maxBytes / 2;
+    }
+
+    long nanos() {
+        return nanoClock.getAsLong();
+    }
+}

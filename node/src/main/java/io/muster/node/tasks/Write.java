@@ -1,0 +1,121 @@
+package io.muster.node.tasks;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.node.combine.Combiners;
+import io.muster.objects.Arguments;
+import io.muster.objects.Combiner;
+import io.muster.objects.Partial;
+import io.muster.objects.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import io.muster.protocol.Values;
+import io.muster.state.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One of an attempt's writes, where it lies in the worker's call.
+ *
+ * @param step writes are applied step by step, and those of one step in one slot in their order
+ * @param object its type and name, as they are encoded
+ * @param namesLength the length of its three names
+ * @param partial set if it can be added to others
+ * @param growth what is reserved for it, if it cannot
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Write(
+        int step,
+        int slot,
+        String object,
+        byte[] bytes,
+        int offset,
+        int namesLength,
+        int length,
+        @Nullable Partial partial,
+        int growth) {
+    /** Larger operands are staged as they are, since their exact total could outgrow a call. */
+    private static final long MOST_COMBINED_GROWTH = 4 << 20;
+
+    /** A dense vector grows no more than this. The rest of a sparse one's room is taken when it is applied, if need be. */
+    private static final int MOST_GROWTH_PER_BYTE = 8;
+
+    private static final Set<String> METHODS_OF_SETS = Set.of("abort", "delete");
+    private static final byte[] TASKS = TaskCalls.TYPE.getBytes(UTF_8);
+    private static final byte[] COUNTER = "counter".getBytes(UTF_8);
+    private static final byte[] ADD = "add".getBytes(UTF_8);
+    private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
+    private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
+
+    /** What a write may share a step with. */
+    private enum Company {
+        /** The sums before and after it, as their order cannot matter. */
+        SUMS,
+        /** The writes to its object before and after it, which stay in order. */
+        SAME_OBJECT,
+        /** None of its own task's, since it is added to a total that may lie before them. */
+        NONE
+    }
+
+    /** Reads WRITES, or throws having kept nothing. */
+    static List<Write> readAll(Arguments arguments) {
+        ByteReader in = arguments.expect("WRITES", Values.LIST);
+        int count = in.count();
+        if (count > TaskCalls.MAX_WRITES) {
+            throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
+        }
+        List<Write> writes = new ArrayList<>(count);
+        CallView call = new CallView();
+        Company last = Company.NONE;
+        String lastObject = "";
+        long unpackedBytes = 0;
+        for (int step = -1; writes.size() < count; ) {
+            int length = arguments.expect("each of WRITES", Values.BYTES).count();
+            int offset = in.skip(length);
+            requireAllowed(call.wrapOperation(in.array(), offset, length), arguments);
+            String object = new String(
+                    in.array(), offset, call.name().offset() + call.name().length() - offset, ISO_8859_1);
+            Partial partial = partialOf(call);
+            boolean isSum = partial == null
+                    ? call.type().is(COUNTER) && call.method().is(ADD)
+                    : partial.isSum() || call.method().is(CONTRIBUTE);
+            int growth = partial == null ? 0 : growthOf(partial, length);
+            // Parsed keys take many times their bytes.
+            unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
+            if (partial != null && (partial.growth() > MOST_COMBINED_GROWTH || unpackedBytes > MOST_COMBINED_GROWTH)) {
+                partial = null;
+            }
+            Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
+            boolean shares = company == last && (isSum || (partial == null && object.equals(lastObject)));
+            step += shares ? 0 : 1;
+            int namesLength = call.argumentsOffset() - offset;
+            writes.add(
+                    new Write(step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, growth));
+            last = company;
+            lastObject = object;
+        }
+        return writes;
+    }
+
+    static int growthOf(Partial partial, long bytes) {
+        return (int) Math.min(partial.growth(), MOST_GROWTH_PER_BYTE * bytes);
+    }
+
+    private static @Nullable Partial partialOf(CallView call) {
+        Combiner combiner = Combiners.of(call);
+        return combiner == null || call.method().is(REDUCE) ? null : combiner.of(call);
+    }
+
+    private static void requireAllowed(CallView call, Arguments arguments) {
+        if (call.isSystem()
+                || (call.type().is(TASKS)
+                        && !METHODS_OF_SETS.contains(call.method().toString()))) {
+            throw arguments.bad("a task cannot call " + call.type() + " " + call.method());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.muster.objects.tasks;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/** How long a set's tasks take, and so when one is late. */
+final class Pace {
+    /** Below this, a delay says more about the network than about a worker. */
+    private static final long LEAST_PATIENCE_MILLIS = 100;
+
+    /** A large fleet's calls take about this long just to get through. */
+    private static final int CALLS_PER_MILLI = 20;
+
+    private static final int RECENT_TASKS = 32;
+
+    /** Until a task has finished, one is late after so many leases, or a stuck worker could hold a set for ever. */
+    private static final int UNTIMED_LEASES = 3;
+
+    private long tasks;
+    private long totalMillis;
+
+    /** The times of about the last {@link #RECENT_TASKS} tasks, as a decaying sum. */
+    private long recentMillis;
+
+    void add(long millis) {
+        tasks++;
+        totalMillis += millis;
+        recentMillis += millis - recentMillis / RECENT_TASKS;
+    }
+
+    /**
+     * Half as long again as the mean, which the slowest attempts don't raise, since they lose. While tasks of about
+     * that age are still finishing, as when all wait in the same queues, the rest are not late either.
+     */
+    long lateAfterMillis(long leaseMillis, int openTasks) {
+        long age = tasks == 0
+                ? UNTIMED_LEASES * leaseMillis
+                : Math.max(totalMillis / tasks * 3 / 2, recentMillis / RECENT_TASKS * 5 / 4);
+        return Math.max(patienceMillis(openTasks), age);
+    }
+
+    /** How long unclaimed tasks are kept for the workers that may be about to ask for them. */
+    long graceMillis(int unclaimedTasks) {
+        return Math.max(patienceMillis(Math.min(unclaimedTasks, 10_000)), totalMillis / Math.max(1, tasks) / 4);
+    }
+
+    private static long patienceMillis(int calls) {
+        return LEAST_PATIENCE_MILLIS + calls / CALLS_PER_MILLI;
+    }
+
+    void write(ByteWriter out) {
+        out.varint(tasks).signed(totalMillis).signed(recentMillis);
+    }
+
+    void restore(ByteReader in) {
+        tasks = in.varint();
+        totalMillis = in.signed();
+        recentMillis = in.signed();
+    }
+}

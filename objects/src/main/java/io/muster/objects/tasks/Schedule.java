@@ -1,0 +1,339 @@
+package io.muster.objects.tasks;
+
+import io.muster.objects.Records;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Decides which worker gets which task, and knows which tasks have been won. Claims and wins take constant time. What
+ * has lapsed or is late is found by a review of all open tasks, which is made only when something may be due.
+ */
+final class Schedule {
+    static final long NEVER = Long.MAX_VALUE;
+
+    static final int PROGRESS = 9;
+    private static final int CLAIMED = 10;
+    private static final int TASK = 11;
+    private static final int LEASE = 12;
+    private static final int OFFERED = 13;
+
+    private static final int DEFAULT_MAX_ATTEMPTS = 10;
+    private static final int MAX_OPEN = 1_000_000;
+    private static final int MAX_LISTED = 1000;
+
+    /** A claim passes over no more than this many tasks that its worker may not have. */
+    private static final int MOST_PASSED_OVER = 64;
+
+    private static final int REVIEWED_PER_MILLI = 200;
+    private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
+
+    private final Claimed claimed = new Claimed();
+    private final Holdings holdings = new Holdings();
+    private final Pace pace = new Pace();
+
+    /** The open tasks that wanted another attempt at the last review. */
+    private final Set<Integer> offered = new LinkedHashSet<>();
+
+    private int count;
+    private boolean duplicates = true;
+    private int maxAttempts = DEFAULT_MAX_ATTEMPTS;
+    private long reviewAt = NEVER;
+
+    /** The grace begins when the first worker finds none of the tasks that it would like. */
+    private long graceEndsAt = NEVER;
+
+    /** A task has used up its attempts. The message is for the set's driver. */
+    static final class Hopeless extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Hopeless(OpenTask task) {
+            super(task.verdict(), null, false, false);
+        }
+    }
+
+    Schedule(int count) {
+        this.count = count;
+    }
+
+    /** For a set of format 2, which handed out its tasks in order. */
+    static Schedule withWon(int count, int end) {
+        Schedule schedule = new Schedule(count);
+        schedule.claimed.addAllBelow(end);
+        schedule.reviewAt = 0;
+        return schedule;
+    }
+
+    int unclaimed() {
+        return count - claimed.size();
+    }
+
+    boolean isWon(int task) {
+        return claimed.contains(task) && holdings.task(task) == null;
+    }
+
+    boolean isWorking(long worker) {
+        Lease lease = holdings.leaseOf(worker);
+        return lease != null && !lease.lapsed;
+    }
+
+    /** The most that granting these claims adds. */
+    long bytesFor(List<Claim> claims) {
+        long wanted = claims.stream().mapToLong(Claim::tasks).sum();
+        long holders =
+                claims.stream().mapToLong(claim -> claim.holder().length()).sum();
+        long tasks = Math.min(wanted, (long) unclaimed() + offered.size());
+        return tasks == 0
+                ? 0
+                : (OpenTask.BYTES + 64) * tasks + OpenTask.BYTES * Math.min(tasks, claims.size()) + 2 * holders;
+    }
+
+    /** A worker that still holds tasks cannot have heard of them, so it is given the same again. */
+    List<OpenTask> grant(Claim claim, long now) throws Hopeless {
+        duplicates &= claim.duplicates();
+        maxAttempts = claim.maxAttempts() == 0 ? maxAttempts : claim.maxAttempts();
+        Lease held = holdings.leaseOf(claim.worker());
+        if (held != null) {
+            renew(held, now);
+            return held.tasks;
+        }
+        Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
+        addUnclaimed(lease, claim, now);
+        if (lease.tasks.isEmpty() && !offered.isEmpty()) {
+            addOffered(lease, claim, now);
+        }
+        if (!lease.tasks.isEmpty()) {
+            holdings.add(lease);
+            for (OpenTask task : lease.tasks) {
+                task.attempts++;
+                task.grantedAt = now;
+            }
+            reviewAt = Math.min(reviewAt, Math.min(lease.expiry, wantedAt(lease.tasks.get(0))));
+        }
+        return lease.tasks;
+    }
+
+    private void addUnclaimed(Lease lease, Claim claim, long now) {
+        int room = Math.min(claim.tasks(), MAX_OPEN - holdings.tasks().size());
+        long[] hint = claim.hint();
+        if (hint != null) {
+            for (int i = 0; i < hint.length && lease.tasks.size() < room; i++) {
+                if (hint[i] >= 0 && hint[i] < count && !claimed.contains((int) hint[i])) {
+                    lease.add(open((int) hint[i]));
+                }
+            }
+            if (!lease.tasks.isEmpty()) {
+                return;
+            }
+            graceEndsAt = graceEndsAt == NEVER ? now + pace.graceMillis(unclaimed()) : graceEndsAt;
+        }
+        while ((hint == null || now >= graceEndsAt) && lease.tasks.size() < room && unclaimed() > 0) {
+            lease.add(open(claimed.next()));
+        }
+    }
+
+    /** A task that has failed or is running elsewhere goes alone, so that no others are stuck behind it. */
+    private void addOffered(Lease lease, Claim claim, long now) throws Hopeless {
+        Iterator<Integer> indices = offered.iterator();
+        for (int passed = 0; indices.hasNext() && passed < MOST_PASSED_OVER && lease.tasks.size() < claim.tasks(); ) {
+            OpenTask task = holdings.task(indices.next());
+            if (task == null || wantedAt(task) > now) {
+                indices.remove();
+                reviewSoon(now);
+                continue;
+            }
+            if (task.failures() >= maxAttempts) {
+                throw new Hopeless(task);
+            }
+            boolean alone = task.failures() > 0 || !task.leases.isEmpty();
+            if ((alone && !lease.tasks.isEmpty()) || !task.mayGoTo(claim, holdings.anyoneIsBusy(), now)) {
+                passed++;
+                continue;
+            }
+            indices.remove();
+            lease.add(task);
+            if (alone) {
+                return;
+            }
+        }
+    }
+
+    OpenTask open(int index) {
+        claimed.add(index);
+        return holdings.open(new OpenTask(index));
+    }
+
+    /** When the task should get another attempt. Each holder beyond two makes the wait four times as long. */
+    private long wantedAt(OpenTask task) {
+        int holders = task.liveLeases();
+        if (holders == 0) {
+            return task.retryAt();
+        }
+        if (!duplicates) {
+            return NEVER;
+        }
+        long leaseMillis = task.leases.get(task.leases.size() - 1).millis;
+        long late = pace.lateAfterMillis(leaseMillis, holdings.tasks().size());
+        return Math.max(task.retryAt(), task.grantedAt + (late << 2 * Math.min(Math.max(0, holders - 2), 8)));
+    }
+
+    void win(int index, long now) {
+        OpenTask task = holdings.task(index);
+        if (task == null) {
+            claimed.add(index);
+            return;
+        }
+        pace.add(now - task.grantedAt);
+        holdings.close(task);
+        if (!offered.isEmpty()) {
+            offered.remove(index);
+        }
+        reviewSoon(now); // The others may be late by the new pace.
+    }
+
+    /** Returns whether the worker holds any of these tasks. It keeps alive no lease that it has not heard of. */
+    boolean renew(long worker, long[] tasks, long now) {
+        Lease lease = holdings.leaseOf(worker);
+        boolean known = lease != null && Arrays.stream(tasks).anyMatch(task -> task == lease.tasks.get(0).index);
+        if (lease != null && known) {
+            renew(lease, now);
+        }
+        return known;
+    }
+
+    private void renew(Lease lease, long now) {
+        if (lease.lapsed) {
+            reviewSoon(now);
+        }
+        holdings.renew(lease, now);
+    }
+
+    void release(long worker, long now) {
+        Lease lease = holdings.leaseOf(worker);
+        if (lease != null) {
+            holdings.end(lease);
+            lease.tasks.stream().filter(task -> wantedAt(task) <= now).forEach(task -> offered.add(task.index));
+            reviewSoon(now);
+        }
+    }
+
+    void fail(long worker, int index, String error, long now) throws Hopeless {
+        Lease lease = holdings.leaseOf(worker);
+        OpenTask task = holdings.task(index);
+        if (task != null) {
+            holdings.fail(task, lease == null ? "" : lease.holder, error, now);
+            reviewSoon(now);
+        }
+        release(worker, now);
+        if (task != null && task.failures() >= maxAttempts) {
+            throw new Hopeless(task);
+        }
+    }
+
+    long reviewAt() {
+        return reviewAt;
+    }
+
+    void reviewIfDue(long now) {
+        if (now < reviewAt) {
+            return;
+        }
+        long next = holdings.expire(now);
+        List<OpenTask> wanted = new ArrayList<>();
+        for (OpenTask task : holdings.tasks()) {
+            long at = wantedAt(task);
+            if (at <= now) {
+                wanted.add(task);
+            } else {
+                next = Math.min(next, at);
+            }
+        }
+        // Failures go last, so that a task which kills its workers cannot hold up all the others.
+        wanted.sort(Comparator.comparingInt(OpenTask::liveLeases).thenComparingInt(OpenTask::failures));
+        offered.clear();
+        wanted.forEach(task -> offered.add(task.index));
+        reviewAt = Math.max(next, now + reviewInterval());
+    }
+
+    private void reviewSoon(long now) {
+        reviewAt = Math.min(reviewAt, now + reviewInterval());
+    }
+
+    private long reviewInterval() {
+        return LEAST_REVIEW_INTERVAL_MILLIS + holdings.tasks().size() / REVIEWED_PER_MILLI;
+    }
+
+    /** When idle workers should claim again, if no review comes first. */
+    long workAt(long now) {
+        boolean fresh = unclaimed() > 0 && holdings.tasks().size() < MAX_OPEN;
+        return !offered.isEmpty() || (fresh && graceEndsAt == NEVER) ? now : fresh ? graceEndsAt : NEVER;
+    }
+
+    long available(long now) {
+        return offered.size() + (graceEndsAt == NEVER || now >= graceEndsAt ? (long) unclaimed() : 0);
+    }
+
+    void describe(Map<String, Object> status, long now) {
+        status.put("max_attempts", maxAttempts);
+        status.put(
+                "failing",
+                holdings.tasks().stream().filter(task -> task.concern() == 0).count());
+        status.put(
+                "lapsed",
+                holdings.tasks().stream().filter(task -> task.concern() == 1).count());
+        status.put(
+                "outstanding",
+                IntStream.range(0, 3)
+                        .boxed()
+                        .flatMap(concern -> holdings.tasks().stream().filter(task -> task.concern() == concern))
+                        .limit(MAX_LISTED)
+                        .map(task -> task.describe(now))
+                        .toList());
+    }
+
+    void shiftTimes(long millis) {
+        holdings.shiftTimes(millis);
+        reviewAt = 0;
+        graceEndsAt = NEVER;
+    }
+
+    void save(Records records) {
+        ByteWriter progress =
+                new ByteWriter().varint(count).varint(claimed.next()).bool(duplicates);
+        pace.write(progress.varint(maxAttempts).varint(reviewAt).varint(graceEndsAt));
+        claimed.saveAbove(records.add(PROGRESS, progress), CLAIMED);
+        holdings.save(records, TASK, LEASE);
+        records.add(OFFERED, offered.stream().mapToLong(task -> task).toArray());
+    }
+
+    void restore(int tag, ByteReader in) {
+        switch (tag) {
+            case PROGRESS -> {
+                count = in.natural();
+                claimed.addAllBelow(in.natural());
+                duplicates = in.bool();
+                maxAttempts = in.natural();
+                reviewAt = in.varint();
+                graceEndsAt = in.varint();
+                pace.restore(in);
+            }
+            case CLAIMED -> claimed.add(in.natural());
+            case TASK -> holdings.open(OpenTask.read(in));
+            case LEASE -> holdings.restoreLease(in);
+            case OFFERED -> offered.add(in.natural());
+            default -> throw Records.unknown(tag);
+        }
+    }
+
+    long bytes() {
+        return 400 + claimed.bytes() + holdings.bytes() + 64L * offered.size();
+    }
+}
