@@ -19,6 +19,11 @@ public enum Moment {
     COMBINED_PUT_OFF("combined call put off"),
     COMBINED_NOT_NEW("combined call had a member that had run"),
     COMBINED_REFUSED("combined call refused"),
+    WRITES_STAGED("tasks' writes staged"),
+    BATCH_DECIDED("batch of tasks decided"),
+    WRITES_APPLIED("staged writes applied"),
+    WRITES_DISCARDED("staged writes discarded"),
+    BATCH_IN_DOUBT("set asked about a batch that was left"),
     RETRY_RECOGNISED("retry met its record");
 
     private final String description;

@@ -14,12 +14,26 @@ import io.muster.state.Objection;
 import io.muster.state.Replies;
 import io.muster.state.Room;
 import io.muster.state.Slots;
+import io.muster.state.Staging;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a node's group states, tells the simulator what happens to them, and lets it take their digests. */
 final class WatchedStates implements GroupState.Factory {
+    private static final Map<String, Moment> MOMENTS_OF_TASKS = Map.of(
+            Staging.STAGE,
+            Moment.WRITES_STAGED,
+            "decide",
+            Moment.BATCH_DECIDED,
+            Staging.APPLY,
+            Moment.WRITES_APPLIED,
+            Staging.DISCARD,
+            Moment.WRITES_DISCARDED,
+            "settle",
+            Moment.BATCH_IN_DOUBT);
+
     private final GroupState.Factory states;
     private final Machine machine;
     private final History history;
@@ -103,7 +117,10 @@ final class WatchedStates implements GroupState.Factory {
             reportBeginning(envelope);
             long waiters = state.waiterCount();
             state.apply(envelope, full, replies);
-            if (state.waiterCount() < waiters) {
+            Moment ofTasks = MOMENTS_OF_TASKS.get(envelope.call().method().toString());
+            if (ofTasks != null) {
+                machine.reached(ofTasks);
+            } else if (state.waiterCount() < waiters) {
                 machine.reached(Moment.RELEASE);
             } else if (envelope.call().isSystem() && start() != Slots.DIRECTORY) {
                 machine.reached(Moment.RANGE_CALL);

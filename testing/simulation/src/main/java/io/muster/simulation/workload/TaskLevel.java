@@ -3,6 +3,7 @@ package io.muster.simulation.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
+import io.muster.client.SharedMap.Merge;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
 import io.muster.simulation.cluster.SimulatedClient;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,8 +64,31 @@ final class TaskLevel {
         writes.add(() -> task.map(name + "/by-worker").merge(worker, 1));
         writes.add(() -> task.counter(name + "/count-" + (objectsDiffer ? dice.nextInt(2) : 0))
                 .add(1));
+        writes.add(() -> {
+            String key = Integer.toString(task.index());
+            task.map(name + "/earlier").set(key, 0);
+            task.map(name + "/earlier").merge(key, attempt);
+            task.map(name + "/later").merge(key, attempt, Merge.MAX);
+        });
         Collections.shuffle(writes, dice);
         writes.forEach(Runnable::run);
+    }
+
+    /** At any time, a task's later write is seen only after its earlier ones, and those of the same attempt. */
+    void checkOrder(SimulatedClient client, Runnable next) {
+        Muster muster = client.muster();
+        client.follow(muster.readAsync("map", name + "/later", "all")
+                        .thenCompose(later -> muster.readAsync("map", name + "/earlier", "all")
+                                .thenApply(earlier -> Arrays.asList(later, earlier))))
+                .then(seen -> {
+                    if (seen.isOk()) {
+                        List<?> maps = (List<?>) requireNonNull(seen.value());
+                        boolean ordered =
+                                ((Map<?, ?>) maps.get(1)).entrySet().containsAll(((Map<?, ?>) maps.get(0)).entrySet());
+                        require(ordered, "shows later writes without the earlier: " + maps);
+                    }
+                    next.run();
+                });
     }
 
     /** Checks how the level ended for this client, and then goes on. */
@@ -114,10 +137,11 @@ final class TaskLevel {
                         "did not count task " + task + " once: " + Arrays.toString(Arrays.copyOf(marks, 2 * count)));
             }
         }
-        if (Stream.of("left", "right").map(stats::get).distinct().count() > 1
-                || !mergesByWorker((Vector) requireNonNull(stats.get("left"))).equals(values.get(1))) {
-            require(false, "mixed the writes of two attempts");
-        }
+        require(
+                KEYS.stream().map(stats::get).distinct().count() == 1
+                        && mergesByWorker((Vector) requireNonNull(stats.get("left")))
+                                .equals(values.get(1)),
+                "mixed the writes of two attempts");
         if (taskOfAttempt.size() > count) {
             world.count(name, "task attempted again");
         }

@@ -10,12 +10,14 @@ import io.muster.client.Task;
 import io.muster.client.Tasks;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +35,7 @@ public final class TaskRun implements Workload {
     private final long taskTime;
     private final long leaseMillis;
     private final double mishapChance;
+    private int latestLevel;
     private boolean finishing;
     private boolean finished;
 
@@ -55,6 +58,27 @@ public final class TaskRun implements Workload {
             launch();
         }
         watch(cluster.connect("driver", namespace), 0, false);
+        keepCheckingOrder(cluster.connect("onlooker", namespace));
+    }
+
+    private void keepCheckingOrder(SimulatedClient onlooker) {
+        if (!finishing) {
+            levels.get(latestLevel)
+                    .checkOrder(
+                            onlooker,
+                            () -> onlooker.process()
+                                    .after(dice.nextLong(40 * MILLISECOND), () -> keepCheckingOrder(onlooker)));
+        }
+    }
+
+    /** Whatever was staged has by now been applied or discarded, or is overdue. */
+    private boolean hasLooseEnds() {
+        return cluster.members().stream()
+                .map(Machine::running)
+                .filter(Objects::nonNull)
+                .flatMap(running -> running.node().replicas().stream())
+                .anyMatch(
+                        group -> group.hasState() && !group.state().looseEnds().isEmpty());
     }
 
     private void launch() {
@@ -71,6 +95,7 @@ public final class TaskRun implements Workload {
             return;
         }
         TaskLevel level = levels.get(number);
+        latestLevel = Math.max(latestLevel, number);
         Tasks tasks = level.tasks(worker.muster())
                 .withLease(Duration.ofMillis(leaseMillis))
                 .withMaxAttempts(1000)
@@ -160,6 +185,8 @@ public final class TaskRun implements Workload {
                     level.check(result, driver, () -> watch(driver, number + 1, again));
                 }
             });
+        } else if (again && hasLooseEnds()) {
+            driver.process().after(200 * MILLISECOND, () -> watch(driver, number, true));
         } else if (again) {
             world.count(driver, "task run completed");
             finished = true;
@@ -167,7 +194,7 @@ public final class TaskRun implements Workload {
             List.copyOf(frozen).forEach(this::thaw);
             driver.process().after(200 * MILLISECOND, () -> watch(driver, number, false));
         } else {
-            driver.process().after(SECOND, () -> watch(driver, 0, true));
+            driver.process().after(3 * SECOND, () -> watch(driver, 0, true));
         }
     }
 

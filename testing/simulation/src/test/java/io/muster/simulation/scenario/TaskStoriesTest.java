@@ -1,0 +1,242 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.Task;
+import io.muster.client.Tasks;
+import io.muster.client.engine.Operations;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
+import io.muster.simulation.cluster.PeerNetwork;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.Result;
+import io.muster.simulation.model.Vector;
+import io.muster.state.Slots;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A leads the group of the set and of the total, B leads another, and C is only the workers' home. */
+class TaskStoriesTest extends CombiningStory {
+    private static final String ON_A = tagIn(0, Slots.COUNT / 2);
+    private static final String SET = ON_A + "level";
+    private static final String SUM = ON_A + "sum";
+    private static final String ON_B = TAG + "model";
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(2, 3);
+    }
+
+    private Tasks tasksOf(SimulatedClient client, int count) {
+        return client.muster().tasks(SET, count).withLease(Duration.ofMillis(300));
+    }
+
+    private Answer work(SimulatedClient worker, Tasks tasks, Consumer<Task> work) {
+        return worker.follow(tasks.runAsync(task -> {
+            work.accept(task);
+            return CompletableFuture.completedFuture(null);
+        }));
+    }
+
+    private Answer work(SimulatedClient worker, int count, Consumer<Task> work) {
+        return work(worker, tasksOf(worker, count), work);
+    }
+
+    private static Answer raw(SimulatedClient client, String method, Object... arguments) {
+        return client.follow(client.muster().callAsync("tasks", SET, method, arguments));
+    }
+
+    private void claim(SimulatedClient client, int count, int worker) {
+        assertThat(resultOf(raw(client, "claim", count, worker, false, 0, "w", 60_000, 1, false))
+                        .isOk())
+                .isTrue();
+    }
+
+    private static List<byte[]> merging(long amount) {
+        return List.of(Operations.encode("map", SUM, "merge", "k", amount));
+    }
+
+    private Result read(String type, String name, String method, Object... arguments) {
+        SimulatedClient reader = cluster.connect("reader", null);
+        return resultOf(reader.follow(reader.muster().readAsync(type, name, method, arguments)));
+    }
+
+    private Object sum() {
+        return read("map", SUM, "get", "k").value();
+    }
+
+    private long objectsOnA() {
+        return a.running().node().replicas().stream()
+                .filter(group -> group.id() != Slots.DIRECTORY)
+                .mapToLong(group -> group.state().objectCount())
+                .sum();
+    }
+
+    @Test
+    void aTaskAndItsDuplicateAtOneNodeCountOnceAndTheOthersInTheirBatchAreNotLost() {
+        List<SimulatedClient> workers = workers(3, this::clientOnlyOf, c);
+        IntStream.range(0, 3).forEach(worker -> claim(workers.get(worker), 3, worker));
+        assertAllSucceed(together(() -> List.of(
+                raw(workers.get(0), "finish", 3, 0, 0, merging(1)),
+                raw(workers.get(1), "finish", 3, 1, 0, merging(1)),
+                raw(workers.get(2), "finish", 3, 2, 2, merging(100)))));
+        assertThat(sum()).isEqualTo(101L);
+
+        claim(workers.get(0), 3, 1);
+        assertAllSucceed(together(() -> List.of(
+                raw(workers.get(0), "finish", 3, 0, 0, merging(1)),
+                raw(workers.get(1), "finish", 3, 1, 1, merging(10)))));
+        assertThat(sum()).isEqualTo(111L);
+        assertThat(timesReached(Moment.WRITES_DISCARDED)).isPositive();
+    }
+
+    @Test
+    void aBatchIsAppliedThoughItsNodeAndWorkerDieAtItsCommitAndTheDriverSeesItAtOnce() {
+        SimulatedClient driver = clientOnlyOf(a);
+        Answer seen = driver.follow(tasksOf(driver, 1)
+                .awaitAsync()
+                .thenCompose(_ -> driver.muster().map(SUM).getAsync("k")));
+        SimulatedClient worker = clientOnlyOf(c);
+        work(worker, 1, task -> {
+            task.value(ON_B).set(1);
+            task.map(SUM).merge("k", 7);
+        });
+        until(a, Moment.BATCH_DECIDED);
+        c.crash();
+        worker.kill();
+        assertReturns(seen, 7L);
+    }
+
+    @Test
+    void anAttemptWhoseCommitsReplyIsLostIsSentAgainAndCountsOnce() {
+        Answer run = work(clientOf(c), 2, task -> task.map(SUM).merge("k", 1));
+        until(a, Moment.BATCH_DECIDED);
+        c.crash();
+        assertThat(resultOf(run).isOk()).isTrue();
+        assertThat(sum()).isEqualTo(2L);
+    }
+
+    @Test
+    void aFrozenNodeCannotCommitWritesThatTheirGroupHasGivenUp() {
+        SimulatedClient worker = clientOnlyOf(c);
+        work(worker, 1, task -> task.map(SUM).merge("k", 7));
+        until(a, Moment.WRITES_STAGED);
+        Runnable thaw = c.pause();
+        worker.kill();
+        until(a, Moment.WRITES_DISCARDED);
+        thaw.run();
+        until(a, Moment.BATCH_DECIDED);
+
+        assertThat(resultOf(work(clientOf(a), 1, task -> task.map(SUM).merge("k", 5)))
+                        .isOk())
+                .isTrue();
+        assertThat(sum()).isEqualTo(5L);
+    }
+
+    @Test
+    void aTasksLaterWriteWaitsForItsEarlierOneInAnotherGroup() {
+        SimulatedClient consumer = clientOnlyOf(a);
+        Answer ready = consumer.follow(consumer.muster().queue(ON_A + "ready").takeAsync());
+        work(clientOnlyOf(c), 1, task -> {
+            task.value(ON_B).set("weights");
+            task.queue(ON_A + "ready").put("ready");
+        });
+        until(a, Moment.BATCH_DECIDED);
+        Runnable thaw = b.pause();
+        assertNoAnswerFor(100 * MILLISECOND, ready);
+        thaw.run();
+        assertReturns(ready, "ready");
+        assertThat(read("value", ON_B, "get").value()).isEqualTo("weights");
+    }
+
+    @Test
+    void vectorsOfTwoLengthsForANewKeyAbortTheSetAndTheRefusedTaskWritesNoMore() {
+        List<Answer> runs = new ArrayList<>();
+        for (Machine home : List.of(b, c)) {
+            runs.add(work(clientOnlyOf(home), 2, task -> {
+                task.map(SUM).merge("k", new long[1 + task.index()]);
+                task.queue(ON_B).put(1 + task.index());
+            }));
+        }
+        assertThat(runs).allMatch(run -> resultOf(run).status() == Status.ABORTED);
+        world.runFor(5 * SECOND);
+        assertThat(read("queue", ON_B, "size").value()).isEqualTo(1L);
+        assertThat(read("queue", ON_B, "peek").value()).isEqualTo((long) ((Vector) sum()).elements().length);
+        assertThat(objectsOnA()).as("the set, the map and the queue").isEqualTo(3);
+    }
+
+    @Test
+    void aLargeAttemptsPartsGoThroughAnyNodesAndALateCopyOfOneIsDiscarded() {
+        SimulatedClient first = clientOnlyOf(b);
+        SimulatedClient second = clientOnlyOf(c);
+        claim(first, 2, 0);
+        long[] one =
+                ((Vector) resultOf(raw(first, "stage", 2, 0, 0, 0, merging(1))).value()).elements();
+        long[] two = ((Vector) resultOf(raw(second, "stage", 2, 0, one[0], 1, merging(10)))
+                        .value())
+                .elements();
+        world.runFor(5 * SECOND); // Its worker holds a lease, so the parts are kept.
+        assertThat(sum()).isNull();
+
+        long[] both = {one[0], one[1], one[2], one[3], two[1], two[2], two[3]};
+        resultOf(raw(second, "finish", 2, 0, 0, both));
+        resultOf(raw(first, "stage", 2, 0, one[0], 1, merging(10)));
+        resultOf(raw(first, "stage", 2, 0, 0, 0, merging(100)));
+        resultOf(raw(first, "finish", 2, 0, 0, both));
+        world.runFor(5 * SECOND);
+        assertThat(sum()).isEqualTo(11L);
+        assertThat(objectsOnA()).isEqualTo(2);
+    }
+
+    @Test
+    void workersLeaveANodeThatIsCutOffWithTheirAttempts() {
+        Answer run = work(clientOf(c), 2, task -> task.map(SUM).merge("k", 1));
+        until(a, Moment.WRITES_STAGED);
+        network.drop(PeerNetwork.around(c));
+        within(5 * SECOND, run::isGiven);
+        assertThat(sum()).isEqualTo(2L);
+    }
+
+    @Test
+    void theSetHearsFromEachNodeOnceWhenItsWorkersFinishTogether() {
+        List<SimulatedClient> workers = workers(20, this::clientOnlyOf, a, b, c);
+        IntStream.range(0, 60).forEach(worker -> claim(workers.get(worker), 60, worker));
+        assertAllSucceed(together(() -> IntStream.range(0, 60)
+                .mapToObj(worker -> raw(workers.get(worker), "finish", 60, worker, worker, merging(1)))
+                .toList()));
+        assertThat(sum()).isEqualTo(60L);
+        assertThat(timesReached(Moment.BATCH_DECIDED)).as("on three replicas").isBetween(3L, 9L);
+    }
+
+    @Test
+    void inASteadyFleetNineTasksInTenStayWithTheirWorkers() {
+        Map<Integer, SimulatedClient> lastWorker = new ConcurrentHashMap<>();
+        List<SimulatedClient> workers = workers(4, this::clientOnlyOf, a, b, c);
+        var dice = world.newDice();
+        int[] stayed = {0};
+        for (int level = 0; level <= 20; level++) {
+            String name = "level-" + level;
+            assertAllSucceed(workers.stream()
+                    .map(worker -> worker.follow(worker.muster().tasks(name, 24).runAsync(task -> {
+                        stayed[0] += worker.equals(lastWorker.put(task.index(), worker)) ? 1 : 0;
+                        CompletableFuture<Object> done = new CompletableFuture<>();
+                        worker.process().after(dice.nextLong(30, 50) * MILLISECOND, () -> done.complete(task));
+                        return done;
+                    })))
+                    .toList());
+        }
+        assertThat(stayed[0]).isGreaterThanOrEqualTo(20 * 24 * 9 / 10);
+    }
+}
