@@ -38,7 +38,7 @@ public enum Fault {
     JOIN(2),
     DRAIN(2),
     LONG_DEATH(1),
-    RETURN_OF_A_DRAINED_NODE(1);
+    RETURN_OF_A_DRAINED_NODE(4);
 
     final int weight;
 
