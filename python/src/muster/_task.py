@@ -29,7 +29,7 @@ _WAITS = {
     "barrier": ("await", "await-round"),
     "queue": ("take",),
     "semaphore": ("acquire", "reacquire"),
-    "allreduce": ("reduce", "total"),
+    "allreduce": ("reduce", "total", "allgather", "broadcast"),
     "tasks": ("await", "claim", "finish"),
 }
 

@@ -24,7 +24,7 @@ public final class Task {
             "barrier", Set.of("await", "await-round"),
             "queue", Set.of("take"),
             "semaphore", Set.of("acquire", "reacquire"),
-            "allreduce", Set.of("reduce", "total"),
+            "allreduce", Set.of("reduce", "total", "allgather", "broadcast"),
             "tasks", Set.of("await", "claim", "finish"));
 
     private final int index;
