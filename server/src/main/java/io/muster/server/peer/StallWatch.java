@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
 /**
  * Closes connections whose packets the network is losing. TCP's retries back off, so a link would otherwise stay stuck
@@ -23,7 +22,7 @@ final class StallWatch {
     private final EventThread thread;
     private final EpollTcpInfo info = new EpollTcpInfo();
     /** The sockets that may have bytes unacknowledged, and since when. */
-    private final Map<EpollSocketChannel, Long> owingSince = new IdentityHashMap<>();
+    private final IdentityHashMap<EpollSocketChannel, Long> owingSince = new IdentityHashMap<>();
 
     private long nextLookMillis;
 
