@@ -33,7 +33,7 @@ class Sender(Protocol):
 
     settings: Settings
 
-    def replied(self, request_id: int, result: frames.Result, now: float) -> None: ...
+    def replied(self, request_id: int, result: frames.Result, now: float, frame_bytes: int = 0) -> None: ...
 
     def part_replied(self, request_id: int, place: int, result: frames.Result, now: float) -> None: ...
     def held_in_line(self, now: float) -> None: ...
@@ -136,7 +136,7 @@ class Channel:
             if frame_type == frames.REPLY:
                 request_id = reader.varint()
                 self.cluster_time, self.cluster_time_at = reader.varint(), now
-                sender.replied(request_id, frames.read_result(reader, sender.settings.numpy()), now)
+                sender.replied(request_id, frames.read_result(reader, sender.settings.numpy()), now, len(frame))
             elif frame_type == frames.PART:
                 request_id, place = reader.varint(), reader.varint()
                 sender.part_replied(request_id, place, frames.read_result(reader, sender.settings.numpy()), now)

@@ -10,6 +10,7 @@ from .calls import Call, Calls, GeneratedId
 from .channel import Channel
 from .home import Home
 from .ledger import USUAL_DEADLINE, Ledger
+from .receipts import LEAST_BYTES, Receipts
 from .renewal import Renewal
 from .request import Options, Request
 from .settings import Settings
@@ -42,6 +43,7 @@ class Engine:
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
         self._renewal = Renewal()
+        self._receipts = Receipts(self.calls)
         self._closing = self.ledger.closing
         self._closers: list[Request[Any]] = []
 
@@ -111,7 +113,7 @@ class Engine:
             if deciding is not None:
                 self.replied(request_id, deciding, now)
 
-    def replied(self, request_id: int, result: Result, now: float) -> None:
+    def replied(self, request_id: int, result: Result, now: float, frame_bytes: int = 0) -> None:
         call = self.calls.by_request_id.get(request_id)
         if call is None or call.stage != "sent":
             return
@@ -122,12 +124,16 @@ class Engine:
         elif call is self._namespace_lookup:
             self.calls.remove(call)
             self._found_namespace(result)
-        else:
+        elif not (call.withdrawing and self._receipts.takes_answer(call)):
+            if frame_bytes >= LEAST_BYTES and not result.status:
+                self._receipts.note(call, frame_bytes)
             self.ledger.answered(call, result)
 
     def advance(self, now: float) -> None:
         """Does what is due, and moves the calls that can be sent into the current channel's output."""
         home, calls = self.home, self.calls
+        if self._receipts.owed and home.current is not None:
+            self._receipts.send(home.current.cluster_time, self._closing.has_begun, now)
         close_by = self._closing.limit() if self._closing.has_begun else NEVER
         if close_by != NEVER and self.refusal is None and (now >= close_by or not calls.by_request_id):
             self._finish_closing()

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.time.Duration;
@@ -42,6 +43,33 @@ class GeneratedIdTest {
         assertThat(cluster.next().call().identity()).isEqualTo("id2#1");
         retry.answer(1);
         assertThat(first).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void aLargeResultGetsAReceiptOnceTheFloorHasPassedIt() {
+        trees.incrementAndGetAsync();
+        muster.queue("jobs").pollAsync();
+        Received older = cluster.next();
+        cluster.next().answer(new byte[20_000]);
+        older.answer(1);
+
+        CallView receipt = cluster.next().call().view();
+        assertThat(receipt.name()).hasToString("jobs");
+        assertThat(receipt.isWithdrawal()).isTrue();
+        assertThat(receipt.floor()).isEqualTo(3);
+    }
+
+    @Test
+    void aSmallerResultGetsItsReceiptWhenTheClientCloses() {
+        muster.queue("jobs").pollAsync();
+        cluster.next().answer(new byte[1000]);
+        trees.incrementAndGetAsync();
+        cluster.next().answer(1);
+        muster.close();
+
+        CallView receipt = cluster.next().call().view();
+        assertThat(receipt.name()).hasToString("jobs");
+        assertThat(receipt.floor()).isEqualTo(3);
     }
 
     @Test

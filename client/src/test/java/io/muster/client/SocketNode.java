@@ -2,6 +2,7 @@ package io.muster.client;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -90,6 +91,10 @@ public final class SocketNode implements AutoCloseable {
     }
 
     private void answer(Socket socket, SeenCall call) throws IOException {
+        if (call.view().isWithdrawal()) {
+            write(socket, NodeFrames.reply(call, 0, Status.WITHDRAWN.result("")));
+            return;
+        }
         if (call.view().method().toString().equals("status")) {
             write(socket, NodeFrames.reply(call, 0, Values.result(Map.of("round", Long.MAX_VALUE))));
             return;

@@ -34,6 +34,7 @@ public final class Engine {
     private final Environment environment;
     private final Calls calls = new Calls();
     private final Ledger ledger;
+    private final Receipts receipts;
     private final Home home;
     private final Renewal renewal;
     private final Heartbeats heartbeats;
@@ -57,6 +58,7 @@ public final class Engine {
         this.settings = settings;
         this.environment = environment;
         ledger = new Ledger(settings, calls);
+        receipts = new Receipts(calls, environment);
         home = new Home(this, settings, environment);
         renewal = new Renewal(environment.random());
         heartbeats = new Heartbeats(environment);
@@ -162,6 +164,9 @@ public final class Engine {
         synchronized (this) {
             long now = environment.nanoTime();
             action.run(now);
+            if (finalRefusal == null && home.current() != null) {
+                receipts.send(home.current().clusterTime, closed != null);
+            }
             if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= ledger.closing.limit())) {
                 finishClosing(now);
             }
@@ -218,7 +223,7 @@ public final class Engine {
             calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
         } else if (call == namespaceLookup) {
             foundNamespace(call, result);
-        } else {
+        } else if (!receipts.answered(call, result.valueBytes())) {
             ledger.answered(call, result);
         }
     }

@@ -15,15 +15,17 @@ record Result(
         Status status,
         @Nullable Object value,
         String message,
-        @Nullable Object incarnation) {
+        @Nullable Object incarnation,
+        int valueBytes) {
     Result(Status status, @Nullable Object value, String message) {
-        this(status, value, message, null);
+        this(status, value, message, null, 0);
     }
 
     static Result read(ByteReader in) {
         Status status = Status.of(in.u8());
+        int bytes = in.remaining();
         return status == Status.OK
-                ? new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null)
+                ? new Result(status, Values.read(in), "", in.hasMore() ? Values.read(in) : null, bytes)
                 : new Result(status, null, new String(in.raw(in.remaining()), StandardCharsets.UTF_8));
     }
 

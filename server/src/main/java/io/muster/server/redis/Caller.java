@@ -7,6 +7,7 @@ import io.muster.node.relay.Session;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.server.client.RelayHost;
@@ -35,9 +36,13 @@ final class Caller implements Connection {
     private @Nullable Session session;
     private @Nullable Call underWay;
 
-    /** The frame of the call under way, while it is one that should be withdrawn if its client goes. */
-    private byte @Nullable [] withdrawable;
+    /** The frame of the call under way. */
+    private @Nullable ByteWriter sent;
 
+    /** Whether that call should be withdrawn if its client goes. */
+    private boolean withdrawable;
+
+    private @Nullable Receipt owed;
     private long sequence;
     private int attempts;
 
@@ -105,11 +110,9 @@ final class Caller implements Connection {
 
     /** Withdraws the call under way, if it takes. It is then answered {@link Status#WITHDRAWN}, unless it had ended. */
     void withdraw() {
-        byte[] frame = withdrawable;
-        if (frame != null) {
-            withdrawable = null;
-            frame[FLAGS_OFFSET] |= CallHeader.WITHDRAW | CallHeader.RETRY;
-            Withdrawal.send(host, Objects.requireNonNull(role), frame);
+        if (withdrawable) {
+            withdrawable = false;
+            sendWithdrawn(Objects.requireNonNull(sent).toArray());
         }
     }
 
@@ -130,11 +133,38 @@ final class Caller implements Connection {
 
     @Override
     public void close() {
+        if (underWay == null) {
+            sendReceipt();
+        }
         withdraw();
         underWay = null;
+        owed = null;
         if (session != null) {
             session.closed();
         }
+    }
+
+    private void oweReceipt(ByteWriter frame, int resultBytes) {
+        Receipt receipt = Receipt.of(new CallView().wrap(frame.array(), FLAGS_OFFSET, frame.size() - FLAGS_OFFSET));
+        owed = receipt == null ? owed : receipt;
+        if (receipt != null && resultBytes >= Receipt.URGENT_BYTES) {
+            sendReceipt();
+        }
+    }
+
+    /** Its floor passes every earlier call, so none may be under way. */
+    private void sendReceipt() {
+        if (owed != null) {
+            ByteWriter out = new ByteWriter().u8(Frames.CALL).varint(0);
+            writeHeader(out, false, owed.namespace(), CallHeader.NO_WAIT_LIMIT);
+            sendWithdrawn(out.raw(owed.operation()).toArray());
+            owed = null;
+        }
+    }
+
+    private void sendWithdrawn(byte[] frame) {
+        frame[FLAGS_OFFSET] |= CallHeader.WITHDRAW | CallHeader.RETRY;
+        Withdrawal.send(host, Objects.requireNonNull(role), frame);
     }
 
     private void attempt() {
@@ -142,7 +172,8 @@ final class Caller implements Connection {
             attempts++;
             ByteWriter frame = new ByteWriter(128).u8(Frames.CALL).varint(0);
             underWay.content.accept(frame);
-            withdrawable = underWay.takes ? frame.toArray() : null;
+            sent = frame;
+            withdrawable = underWay.takes;
             Objects.requireNonNull(session).receive(frame.array(), 0, frame.size());
         }
     }
@@ -151,7 +182,11 @@ final class Caller implements Connection {
         Call call = underWay;
         if (call != null) {
             underWay = null;
-            withdrawable = null;
+            withdrawable = false;
+            if (reply.remaining() >= Receipt.LEAST_BYTES) {
+                oweReceipt(Objects.requireNonNull(sent), reply.remaining());
+            }
+            sent = null;
             call.answer.accept(status, reply);
             afterAnswer.run();
         }

@@ -1,0 +1,29 @@
+package io.muster.server.redis;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a group that a connection has its result, which is otherwise kept until the connection's next call there. It is
+ * a call with a higher floor, withdrawn from the start so that it does nothing else.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Receipt(long namespace, byte[] operation) {
+    /** From this size of result, it is sent at once. Otherwise the latest is sent when the connection closes. */
+    static final int URGENT_BYTES = 4 << 10;
+
+    /** A smaller result takes little more than the floor that must stay. */
+    static final int LEAST_BYTES = 256;
+
+    /** Null if the call has no record. */
+    static @Nullable Receipt of(CallView call) {
+        if (call.kind() != CallHeader.GENERATED) {
+            return null;
+        }
+        ByteWriter operation =
+                new ByteWriter().blob(call.type().toArray()).blob(call.name().toArray());
+        return new Receipt(call.namespace(), operation.text("receipt").toArray());
+    }
+}
