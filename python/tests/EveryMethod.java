@@ -62,6 +62,12 @@ final class EveryMethod {
         client.barrier("changing", 1).await("q", 1);
         client.barrier("changing", 1).awaitRound(0);
 
+        var ring = client.allreduce("ring", 1);
+        ring.keepFrom(0);
+        ring.reduce(0, 0, new long[] {4});
+        ring.allgather(0, 1, new byte[] {5});
+        ring.broadcast(0, 2, 0, new double[] {0.5});
+
         var value = client.value("value");
         value.await(Duration.ZERO);
         value.set(1);

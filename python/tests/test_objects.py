@@ -41,6 +41,10 @@ def use_every_method(client):
     assert (client.barrier("changing", 2).arrive(), client.barrier("changing", 2).arrive_as("p", 0)) == (0, 0)
     assert (client.barrier("changing", 1).wait_as("q", 1), client.barrier("changing", 1).wait_for(0)) == (1, 0)
 
+    ring = client.allreduce("ring", 1)
+    assert (ring.keep_from(0), ring.reduce(0, 0, array("q", [4])).tolist()) == (None, [4])
+    assert (ring.allgather(0, 1, b"\5"), ring.broadcast(0, 2, array("d", [0.5])).tolist()) == ([b"\5"], [0.5])
+
     value = client.value("value")
     assert (value.wait(limit=0), value.set(1), value.compare_and_set(1, 2)) == (None, None, True)
     assert (value.get(), value.wait()) == (2, 2)

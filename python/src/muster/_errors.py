@@ -56,7 +56,7 @@ class MusterError(Exception):
 
 
 class DidNotHappenError(MusterError):
-    """The call took no effect and never will."""
+    """The call took no effect and never will, except that an allreduce's may have failed its round."""
 
 
 class ChainBrokenError(MusterError):

@@ -217,7 +217,10 @@ class Barrier(SharedObject[Form]):
 
 
 class Allreduce(SharedObject[Form]):
-    """A barrier that carries data. A party's first contribution to a round counts, however often it is run again."""
+    """A barrier that carries data. A party counts once in a round, however often it is run again.
+
+    A repeat that differs from its first contribution raises FAILED. Parties that disagree on a round all get ABORTED.
+    """
 
     def __init__(self, parent: Handle[Form], name: str, parties: int, how: Merge) -> None:
         super().__init__(parent, "allreduce", name)
@@ -233,6 +236,21 @@ class Allreduce(SharedObject[Form]):
     def contribute(self, party: int, round: int, vector: object) -> Request[None]:
         """Contributes without waiting."""
         return self._request("change", "contribute", self.parties, party, round, self.how, vector)
+
+    @remote
+    def allgather(self, party: int, round: int, value: object) -> Request[list[Any]]:
+        """Gives any value, and returns the values of all the parties in their order, once all have."""
+        return self._request("wait", "allgather", self.parties, party, round, value)
+
+    @remote
+    def broadcast(self, party: int, round: int, value: object = None, *, root: int = 0) -> Request[Any]:
+        """Returns the root's value once all the parties have come. Only the root's is sent."""
+        return self._request("wait", "broadcast", self.parties, party, round, root, *([value] if party == root else []))
+
+    @remote
+    def keep_from(self, round: int) -> Request[None]:
+        """Keeps the result of every round from this one on, for reruns, and forgets earlier ones. It only rises."""
+        return self._request("change", "keep-from", round)
 
     @remote
     def total(self, round: int, *, limit: float | None = None) -> Request[Any]:

@@ -31,6 +31,8 @@ _NATURES: dict[tuple[str, str], Nature] = {
     ("tasks", "await"): "watch",
     ("allreduce", "total"): "watch",
     ("allreduce", "reduce"): "named arrival",
+    ("allreduce", "allgather"): "named arrival",
+    ("allreduce", "broadcast"): "named arrival",
     ("semaphore", "acquire"): "acquire",
     ("semaphore", "renew"): "renew",
     ("semaphore", "release"): "release",

@@ -41,7 +41,8 @@ import picocli.CommandLine.Parameters;
             "  value      get, set, compare-and-set, await",
             "  queue      put, take, poll, peek, size",
             "  semaphore  init, acquire, release, renew, available",
-            "  allreduce  reduce, contribute, total, status, abort",
+            "  allreduce  reduce, contribute, allgather, broadcast, total, keep-from,",
+            "             status, abort",
             "  tasks      await, status, abort",
             "",
             "Examples:",
@@ -49,11 +50,14 @@ import picocli.CommandLine.Parameters;
             "  muster call map stats merge root 1,2,3",
             "  muster call map stats merge-all '{\"left\": [1,2], \"right\": [3,4]}'",
             "  muster call barrier step await --parties 3",
-            "  muster call allreduce gradient reduce --parties 3 PARTY ROUND sum 0.5,1.5"
+            "  muster call allreduce gradient reduce --parties 3 PARTY ROUND sum 0.5,1.5",
+            "  muster call allreduce step allgather --parties 3 PARTY ROUND VALUE",
+            "  muster call allreduce step broadcast --parties 3 PARTY ROUND ROOT [VALUE]"
         })
 final class CallCommand implements Callable<Integer> {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
-    private static final List<String> WAITS = List.of("await", "await-round", "reduce", "total", "take", "acquire");
+    private static final List<String> WAITS =
+            List.of("await", "await-round", "reduce", "allgather", "broadcast", "total", "take", "acquire");
 
     @Parameters(index = "0", paramLabel = "TYPE", description = "The object's type.")
     private String type = "";

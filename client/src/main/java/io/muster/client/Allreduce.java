@@ -1,13 +1,15 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A barrier that carries data. Each party, numbered from 0, contributes a vector to a round, and gets the round's total
- * once all have. A party's first contribution to a round counts, however often it is run again. The total does not
- * depend on the order of arrival, and the latest totals are kept.
+ * once all have. The total does not depend on the order of arrival, and the latest totals are kept. A party counts
+ * once, however often it is run again: a repeat that differs is FAILED. Parties that disagree on a round all get ABORTED.
  *
  * <pre>{@code
  * double[] sum = muster.allreduce("gradient", workers).reduce(rank, round, gradient);
@@ -56,6 +58,35 @@ public final class Allreduce extends SharedObject {
 
     public CompletableFuture<Void> contributeAsync(int party, long round, Object vector) {
         return change(Results::nothing, "contribute", parties, party, round, how.wireName, vector);
+    }
+
+    /** Gives any value, and returns the values of all the parties in their order, once all have. */
+    public List<Object> allgather(int party, long round, @Nullable Object value) {
+        return block(() -> allgatherAsync(party, round, value));
+    }
+
+    public CompletableFuture<List<Object>> allgatherAsync(int party, long round, @Nullable Object value) {
+        return waitFor(Results::list, "allgather", parties, party, round, value);
+    }
+
+    /** Returns the root's value once all the parties have come. Only the root's is sent. */
+    public Object broadcast(int party, long round, int root, @Nullable Object value) {
+        return block(() -> broadcastAsync(party, round, root, value));
+    }
+
+    public CompletableFuture<Object> broadcastAsync(int party, long round, int root, @Nullable Object value) {
+        return party == root
+                ? waitFor(Results::anything, "broadcast", parties, party, round, root, value)
+                : waitFor(Results::anything, "broadcast", parties, party, round, root);
+    }
+
+    /** Keeps the result of every round from this one on, for reruns, and forgets earlier ones. It only rises. */
+    public void keepFrom(long round) {
+        block(() -> keepFromAsync(round));
+    }
+
+    public CompletableFuture<Void> keepFromAsync(long round) {
+        return change(Results::nothing, "keep-from", round);
     }
 
     /** Waits for a round's total, without contributing. It fails if the total is no longer kept. */

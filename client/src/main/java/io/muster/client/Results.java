@@ -1,6 +1,7 @@
 package io.muster.client;
 
 import io.muster.protocol.NdArray;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -30,6 +31,11 @@ final class Results {
 
     static Function<Object, NdArray> array(String key) {
         return as(NdArray.class, key).compose(result -> NdArray.isArray(result) ? NdArray.from(result) : result);
+    }
+
+    @SuppressWarnings("unchecked") // Decoded lists hold any values.
+    static List<Object> list(Object result) {
+        return (List<Object>) result;
     }
 
     @SuppressWarnings("unchecked") // Decoded maps always have text keys.

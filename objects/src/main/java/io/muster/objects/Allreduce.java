@@ -2,58 +2,59 @@ package io.muster.objects;
 
 import static io.muster.objects.ObjectType.Effect.GROWS;
 import static io.muster.objects.ObjectType.Effect.READS;
+import static io.muster.objects.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.ObjectType.Effect.UPDATES;
 
-import io.muster.objects.vectors.Merge;
+import io.muster.objects.Contribution.Terms;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A barrier that carries data: each party contributes a vector to a numbered round, and the round's total exists once
- * all have. A party's first contribution to a round is the one that counts. Rounds are independent of one another.
+ * A barrier that carries data: each party contributes to a numbered round, and the round's result exists once all have.
+ * That is the merge of their vectors, the list of their values, or one party's value. Rounds are independent.
+ *
+ * <p>A party counts once. A repeat that differs from its first contribution is refused, and a first contribution that
+ * does not fit the round fails the round, since the others would otherwise wait for ever.
  */
 final class Allreduce implements LiveObject {
     static final DeclaredType TYPE = new DeclaredType(
             "allreduce",
             Allreduce::new,
-            Map.of("reduce", GROWS, "contribute", GROWS, "total", UPDATES, "status", READS, "abort", UPDATES),
+            Map.of(
+                    "reduce",
+                    GROWS,
+                    "contribute",
+                    GROWS,
+                    "allgather",
+                    GROWS,
+                    "broadcast",
+                    GROWS,
+                    "total",
+                    UPDATES,
+                    "keep-from",
+                    SHRINKS,
+                    "status",
+                    READS,
+                    "abort",
+                    UPDATES),
             Contributions.COMBINER);
 
     private static final int MAX_OPEN_ROUNDS = 1024;
     private static final int MAX_LISTED = 8_000;
 
-    /** A party that waits in every round may still need the total before the latest. */
-    private static final int LEAST_KEPT = 2;
-
-    private static final int MOST_KEPT = 64;
-    private static final long MOST_KEPT_BYTES = 64 << 20;
-
-    private static final int PROGRESS = 1;
-    private static final int FINISHED = 2;
-    private static final int WAITER = 3;
-    private static final int PIECE = 4;
-
     private final TreeMap<Long, OpenRound> open = new TreeMap<>();
-    private final TreeMap<Long, Finished> finished = new TreeMap<>();
+    private final FinishedRounds finished = new FinishedRounds();
     private final RoundWaiters waiters = new RoundWaiters();
-
-    /** A round below this that is not open is over, or a late party would begin it again. */
-    private long forgottenBelow;
-
-    private long keptBytes;
-    private long heapBytes;
+    private long openBytes;
     private @Nullable String abortMessage;
-
-    private record Finished(long number, int parties, Merge merge, byte[] result) {}
 
     @Override
     public ObjectType type() {
@@ -66,12 +67,19 @@ final class Allreduce implements LiveObject {
         switch (call.method()) {
             case "reduce" -> contribute(Contributions.readOne(arguments, true), call);
             case "contribute" -> contribute(Contributions.readOne(arguments, false), call);
-            case Combiner.METHOD -> contribute(Contributions.readCombined(call.arguments()), call);
+            case Combiner.METHOD ->
+                contribute(Contributions.readCombined(call.arguments(), call.isBeforeVersion3()), call);
+            case "allgather" -> contribute(PartyValue.read(arguments, false), call);
+            case "broadcast" -> contribute(PartyValue.read(arguments, true), call);
             case "total" -> {
-                long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
-                arguments.end();
+                long round = readRound(arguments);
                 requireTotalToCome(round);
                 answerWithTotal(round, 1, call);
+            }
+            case "keep-from" -> {
+                finished.keepFrom(readRound(arguments));
+                forgetOldest(call);
+                call.complete(Results.NULL);
             }
             case "status" -> {
                 arguments.end();
@@ -82,61 +90,109 @@ final class Allreduce implements LiveObject {
         }
     }
 
-    private void contribute(Contributions given, Invocation call) {
-        long number = given.target().round();
+    private static long readRound(Arguments arguments) {
+        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
+        arguments.end();
+        return round;
+    }
+
+    private void contribute(Contribution given, Invocation call) {
+        long number = given.round();
         OpenRound round = open.get(number);
-        Finished ended = finished.get(number);
-        if (round != null) {
-            requireAlike(given.target(), round.parties, round.merge);
-        } else if (ended != null) {
-            requireAlike(given.target(), ended.parties, ended.merge);
+        FinishedRounds.Round ended = finished.get(number);
+        if (ended != null && Status.of(ended.result[0]) == Status.ABORTED) {
+            call.complete(ended.result);
+            return;
         }
-        if (given.target().waits()) {
+        boolean areNew = areNew(given, round);
+        if (round != null && areNew && !given.terms().equals(round.terms) && mayFailRound(call)) {
+            call.complete(fail(round, given, call));
+            return;
+        }
+        if (round != null) {
+            requireAlike(given, round.terms, areNew, round.fingerprints());
+        } else if (ended != null) {
+            requireAlike(given, ended.terms, false, ended.fingerprints);
+        }
+        if (given.waits()) {
             requireTotalToCome(number);
         } else if (!isOver(number)) {
             requireNotAborted();
         }
-        byte[] total = null;
-        if (areNew(given, round)) {
-            total = count(given, round, call);
+        byte[] result = null;
+        if (areNew) {
+            result = count(given, round, call);
         } else if (given.members() > 1) {
             throw new Refusal(Status.FAILED, "some of these parties have counted in round " + number);
         }
-        if (!given.target().waits()) {
+        if (!given.waits()) {
             call.complete(Results.NULL);
-        } else if (total != null) {
-            call.complete(total);
+        } else if (result != null) {
+            call.complete(result);
         } else {
             answerWithTotal(number, given.members(), call);
         }
     }
 
-    private static void requireAlike(Contributions.Target given, int parties, Merge merge) {
-        if (given.parties() != parties || given.merge() != merge) {
+    /** A combined call that fails must change nothing. Its members then come one by one. */
+    private static boolean mayFailRound(Invocation call) {
+        return !call.method().equals(Combiner.METHOD) && !call.isBeforeVersion3();
+    }
+
+    private byte[] fail(OpenRound round, Contribution given, Context context) {
+        byte[] failure = Status.ABORTED.result("round " + round.number + " failed: party " + given.party(0)
+                + " came for " + given.terms() + ", but party " + round.firstParty() + " for " + round.terms);
+        openBytes -= round.bytes();
+        finish(round, failure, context);
+        return failure;
+    }
+
+    private static void requireAlike(Contribution given, Terms terms, boolean areNew, int[] fingerprints) {
+        Terms offered = given.terms();
+        int party = given.party(0);
+        if (offered.parties() != terms.parties() || !offered.operation().equals(terms.operation())) {
+            throw new Refusal(
+                    Status.FAILED, "round " + given.round() + " is " + describe(terms) + ", not " + describe(offered));
+        } else if (areNew && !Objects.equals(offered.layout(), terms.layout())) {
+            throw new Refusal(
+                    Status.BAD_ARGUMENT,
+                    "cannot add " + offered.layout() + " to round " + given.round() + ", which holds "
+                            + terms.layout());
+        }
+        int first = fingerprints.length == 0 ? Contribution.NO_FINGERPRINT : fingerprints[party];
+        if (first != Contribution.NO_FINGERPRINT && first != given.fingerprint(0)) {
             throw new Refusal(
                     Status.FAILED,
-                    "round " + given.round() + " is the " + describe(merge, parties) + ", not the "
-                            + describe(given.merge(), given.parties()));
+                    "party " + party + " has already given round " + given.round() + " something else: use another"
+                            + " round or a fresh namespace, or call total to accept the result of the first");
         }
     }
 
-    private static String describe(Merge merge, int parties) {
-        return merge.name().toLowerCase(Locale.ROOT) + " of " + parties + " parties";
+    private static String describe(Terms terms) {
+        return new Terms(terms.parties(), terms.operation(), null).toString();
     }
 
     private boolean isOver(long number) {
-        return finished.containsKey(number) || (number < forgottenBelow && !open.containsKey(number));
+        return finished.get(number) != null || (number < finished.forgottenBelow() && !open.containsKey(number));
     }
 
-    private boolean areNew(Contributions given, @Nullable OpenRound round) {
-        return (round == null
-                        ? !isOver(given.target().round())
-                        : given.contributors().noneMatch(round::has))
-                && (given.members() == 1 || given.contributors().distinct().count() == given.members());
+    private boolean areNew(Contribution given, @Nullable OpenRound round) {
+        if (round == null && isOver(given.round())) {
+            return false;
+        }
+        BitSet seen = new BitSet();
+        for (int member = 0; member < given.members(); member++) {
+            int party = given.party(member);
+            if (seen.get(party) || (round != null && round.has(party))) {
+                return false;
+            }
+            seen.set(party, given.members() > 1);
+        }
+        return true;
     }
 
-    /** Returns the round's total if these were its last parties. */
-    private byte @Nullable [] count(Contributions given, @Nullable OpenRound before, Invocation call) {
+    /** Returns the round's result if these were its last parties. */
+    private byte @Nullable [] count(Contribution given, @Nullable OpenRound before, Invocation call) {
         if (before == null && open.size() == MAX_OPEN_ROUNDS) {
             throw new Refusal(
                     Status.TOO_LARGE,
@@ -147,46 +203,36 @@ final class Allreduce implements LiveObject {
         if (before != null) {
             before.add(given, call);
         }
-        if (round.count() < round.parties) {
+        openBytes -= bytesBefore;
+        if (round.count() < round.terms.parties()) {
             open.put(round.number, round);
-            heapBytes += round.bytes() - bytesBefore;
+            openBytes += round.bytes();
             return null;
         }
-        open.remove(round.number);
-        heapBytes -= bytesBefore;
-        byte[] total = round.accumulator.encodeResult();
-        keep(new Finished(round.number, round.parties, round.merge, total));
-        waiters.release(round.number, total, call);
-        forgetOldest(call);
-        return total;
+        byte[] result = round.result();
+        finish(round, result, call);
+        return result;
     }
 
-    private void keep(Finished round) {
-        finished.put(round.number, round);
-        keptBytes += round.result.length;
-        heapBytes += heapBytesOf(round);
+    private void finish(OpenRound round, byte[] result, Context context) {
+        open.remove(round.number);
+        finished.add(new FinishedRounds.Round(
+                round.number, round.terms.parties(), round.terms.operation(), result, round.fingerprints()));
+        waiters.release(round.number, result, context);
+        forgetOldest(context);
     }
 
     private void forgetOldest(Context context) {
-        while (finished.size() > MOST_KEPT || (finished.size() > LEAST_KEPT && keptBytes > MOST_KEPT_BYTES)) {
-            Finished oldest = finished.pollFirstEntry().getValue();
-            keptBytes -= oldest.result.length;
-            heapBytes -= heapBytesOf(oldest);
-            forgottenBelow = Math.max(forgottenBelow, oldest.number + 1);
-        }
-        for (long skipped : waiters.roundsBelow(forgottenBelow)) {
+        finished.forgetOldest();
+        for (long skipped : waiters.roundsBelow(finished.forgottenBelow())) {
             if (isOver(skipped)) {
                 waiters.release(skipped, tooOld(skipped).result(), context);
             }
         }
     }
 
-    private static long heapBytesOf(Finished round) {
-        return 96 + Footprint.ofArray(round.result.length);
-    }
-
     private void requireTotalToCome(long round) {
-        if (finished.containsKey(round)) {
+        if (finished.get(round) != null) {
             return;
         }
         if (isOver(round)) {
@@ -199,7 +245,7 @@ final class Allreduce implements LiveObject {
     private Refusal tooOld(long round) {
         return new Refusal(
                 Status.FAILED,
-                "round " + round + " is too old: totals below round " + forgottenBelow + " are not kept");
+                "round " + round + " is too old: totals below round " + finished.forgottenBelow() + " are not kept");
     }
 
     private void requireNotAborted() {
@@ -210,7 +256,7 @@ final class Allreduce implements LiveObject {
 
     /** The members of a combined call wait under consecutive numbers. */
     private void answerWithTotal(long round, int members, Invocation call) {
-        Finished ended = finished.get(round);
+        FinishedRounds.Round ended = finished.get(round);
         if (ended != null) {
             call.complete(ended.result);
             return;
@@ -227,7 +273,7 @@ final class Allreduce implements LiveObject {
         if (abortMessage == null) {
             abortMessage = "the allreduce was aborted" + reason;
         }
-        open.values().forEach(round -> heapBytes -= round.bytes());
+        openBytes = 0;
         open.clear();
         int woken = waiters.size();
         waiters.releaseAll(Status.ABORTED.result(abortMessage), context);
@@ -237,12 +283,12 @@ final class Allreduce implements LiveObject {
     /** Of the first unfinished round. */
     private Map<String, Object> status() {
         if (open.isEmpty()) {
-            long next = finished.isEmpty() ? 0 : finished.lastKey() + 1;
-            return Map.of("round", next, "parties", 0, "waiting", 0, "missing", List.of());
+            return Map.of("round", finished.next(), "parties", 0, "waiting", 0, "missing", List.of());
         }
         OpenRound round = open.firstEntry().getValue();
         List<Integer> missing = round.missing().limit(MAX_LISTED).boxed().toList();
-        return Map.of("round", round.number, "parties", round.parties, "waiting", round.count(), "missing", missing);
+        return Map.of(
+                "round", round.number, "parties", round.terms.parties(), "waiting", round.count(), "missing", missing);
     }
 
     @Override
@@ -253,81 +299,60 @@ final class Allreduce implements LiveObject {
 
     @Override
     public Saved save() {
-        List<Finished> kept = List.copyOf(finished.values());
-        Records records = new Records()
-                .add(PROGRESS, new ByteWriter().varint(forgottenBelow).text(abortMessage == null ? "" : abortMessage))
-                .add(FINISHED, kept.size(), (out, i) -> {
-                    Finished round = kept.get(i);
-                    round.merge
-                            .writeTo(out.varint(round.number).varint(round.parties))
-                            .blob(round.result);
-                });
-        Deque<OpenRound> rounds = new ArrayDeque<>();
-        open.values().forEach(round -> rounds.add(round.snapshot()));
-        return new Image(waiters.save(records, WAITER), rounds);
-    }
-
-    /** The records, and then each open round in as many parts as it needs. */
-    private static final class Image implements Saved {
-        private final Records records;
-        private final Deque<OpenRound> rounds;
-        private boolean recordsLeft = true;
-        private int nextPiece;
-
-        Image(Records records, Deque<OpenRound> rounds) {
-            this.records = records;
-            this.rounds = rounds;
+        RoundsImage image = new RoundsImage();
+        ByteWriter progress = new ByteWriter().varint(finished.forgottenBelow());
+        image.records().add(RoundsImage.PROGRESS, progress.text(abortMessage == null ? "" : abortMessage));
+        finished.save(image.records());
+        waiters.save(image.records(), RoundsImage.WAITER);
+        for (OpenRound round : open.values()) {
+            round.save(image);
+            image.addInts(
+                    RoundsImage.FINGERPRINTS, round.number, round.fingerprints().clone());
         }
-
-        @Override
-        public boolean writePart(ByteWriter out) {
-            if (recordsLeft) {
-                recordsLeft = records.writePart(out);
-            } else {
-                nextPiece = rounds.element().writePiece(out.u8(PIECE), nextPiece, out.size() + Records.PART_BYTES);
-                if (nextPiece == 0) {
-                    rounds.remove();
-                }
-            }
-            return recordsLeft || !rounds.isEmpty();
-        }
+        return image;
     }
 
     @Override
     public void restore(ByteReader part) {
-        if (part.peek() == PIECE) {
-            part.skip(1);
-            restorePiece(part.varint(), part);
+        if (part.peek() == RoundsImage.PIECE) {
+            restoreOpen(part.u8(), part);
             return;
         }
         Records.read(part, tag -> {
             switch (tag) {
-                case PROGRESS -> {
-                    forgottenBelow = part.varint();
+                case RoundsImage.PROGRESS -> {
+                    finished.restoreForgottenBelow(part.varint());
                     String aborted = part.text();
                     abortMessage = aborted.isEmpty() ? null : aborted;
                 }
-                case FINISHED -> keep(new Finished(part.varint(), part.natural(), Merge.read(part), part.blob()));
-                case WAITER -> waiters.restore(part);
-                default -> throw Records.unknown(tag);
+                case RoundsImage.WAITER -> waiters.restore(part);
+                case RoundsImage.GATHER, RoundsImage.VALUE, RoundsImage.CARRIES, RoundsImage.FINGERPRINTS ->
+                    restoreOpen(tag, part);
+                default -> finished.restore(tag, part);
             }
         });
     }
 
-    private void restorePiece(long number, ByteReader in) {
+    private void restoreOpen(int tag, ByteReader in) {
+        long number = in.varint();
         OpenRound round = open.get(number);
         if (round == null) {
-            round = OpenRound.readFirstPiece(number, in);
+            round = tag == RoundsImage.GATHER ? OpenGather.read(number, in) : OpenSum.readFirstPiece(number, in);
             open.put(number, round);
         } else {
-            heapBytes -= round.bytes();
-            round.accumulator.readLaterPiece(in);
+            openBytes -= round.bytes();
+            switch (tag) {
+                case RoundsImage.PIECE -> ((OpenSum) round).readLaterPiece(in);
+                case RoundsImage.CARRIES -> ((OpenSum) round).restoreCarries(RoundsImage.readInts(in));
+                case RoundsImage.VALUE -> ((OpenGather) round).readValue(in);
+                default -> round.restoreFingerprints(RoundsImage.readInts(in));
+            }
         }
-        heapBytes += round.bytes();
+        openBytes += round.bytes();
     }
 
     @Override
     public long bytes() {
-        return 200 + heapBytes + waiters.bytes();
+        return 200 + openBytes + finished.bytes() + waiters.bytes();
     }
 }

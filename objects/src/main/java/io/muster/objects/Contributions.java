@@ -11,11 +11,10 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What one or more parties contribute to a round of an allreduce: who they are, and the total of their vectors. */
-final class Contributions implements Partial {
+final class Contributions implements Partial, Contribution {
     private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
 
@@ -37,7 +36,7 @@ final class Contributions implements Partial {
         @Override
         public Partial read(byte[] bytes, int offset, int length) {
             try {
-                return readCombined(new ByteReader(bytes, offset, length));
+                return readCombined(new ByteReader(bytes, offset, length), false);
             } catch (Refusal e) {
                 throw new MalformedException("bad combined contributions: " + e.getMessage());
             }
@@ -46,7 +45,10 @@ final class Contributions implements Partial {
 
     private final Target target;
     private final Total total;
+
+    /** For each member, its party and then its fingerprint. A party that has been run twice may be there twice. */
     private int[] contributors;
+
     private int members;
 
     /** All that the calls have in common. */
@@ -56,7 +58,7 @@ final class Contributions implements Partial {
         this.target = target;
         this.contributors = contributors;
         this.total = total;
-        members = contributors.length;
+        members = contributors.length / 2;
     }
 
     static Contributions readOne(Arguments arguments, boolean waits) {
@@ -64,21 +66,27 @@ final class Contributions implements Partial {
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
         long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
         Merge merge = Merge.read(arguments);
-        Operand operand = Operand.read(arguments.at("VECTOR"));
+        ByteReader vector = arguments.at("VECTOR");
+        int start = vector.position();
+        Operand operand = Operand.read(vector);
+        int fingerprint = Contribution.fingerprintOf(vector, start);
         arguments.end();
         merge.checkFits(operand.layout(), arguments);
         Target target = new Target(round, parties, merge, operand.layout(), waits);
-        return new Contributions(target, new int[] {party}, new Total(merge, operand));
+        return new Contributions(target, new int[] {party, fingerprint}, new Total(merge, operand));
     }
 
     /** Reads what {@link #writeTo} wrote. */
-    static Contributions readCombined(ByteReader in) {
+    static Contributions readCombined(ByteReader in, boolean beforeVersion3) {
         Merge merge = Merge.read(in);
         long round = in.varint();
         int parties = in.upTo(Roster.MAX_PARTIES);
         boolean waits = in.bool();
-        int[] contributors = new int[in.count()];
-        Arrays.setAll(contributors, i -> in.upTo(parties - 1));
+        int[] contributors = new int[2 * in.count()];
+        for (int at = 0; at < contributors.length; at += 2) {
+            contributors[at] = in.upTo(parties - 1);
+            contributors[at + 1] = beforeVersion3 ? NO_FINGERPRINT : in.i32();
+        }
         if (round < 0 || contributors.length == 0) {
             throw new MalformedException("combined contributions need a round and a party");
         }
@@ -94,7 +102,9 @@ final class Contributions implements Partial {
                 .varint(target.parties)
                 .bool(target.waits)
                 .varint(members);
-        contributors().forEach(out::varint);
+        for (int member = 0; member < members; member++) {
+            out.varint(party(member)).i32(fingerprint(member));
+        }
         total.writeTo(out);
     }
 
@@ -107,9 +117,37 @@ final class Contributions implements Partial {
         return total;
     }
 
-    /** A party that has been run twice may be among them twice. */
-    IntStream contributors() {
-        return Arrays.stream(contributors, 0, members);
+    static String nameOf(Merge merge) {
+        return switch (merge) {
+            case SUM -> "sum";
+            case MIN -> "min";
+            case MAX -> "max";
+        };
+    }
+
+    @Override
+    public long round() {
+        return target.round;
+    }
+
+    @Override
+    public Terms terms() {
+        return new Terms(target.parties, nameOf(target.merge), target.layout);
+    }
+
+    @Override
+    public boolean waits() {
+        return target.waits;
+    }
+
+    @Override
+    public int party(int member) {
+        return contributors[2 * member];
+    }
+
+    @Override
+    public int fingerprint(int member) {
+        return contributors[2 * member + 1];
     }
 
     @Override
@@ -120,10 +158,10 @@ final class Contributions implements Partial {
             return false;
         }
         total.absorb(other.total);
-        if (members + other.members > contributors.length) {
-            contributors = Arrays.copyOf(contributors, 2 * (members + other.members));
+        if (2 * (members + other.members) > contributors.length) {
+            contributors = Arrays.copyOf(contributors, 4 * (members + other.members));
         }
-        System.arraycopy(other.contributors, 0, contributors, members, other.members);
+        System.arraycopy(other.contributors, 0, contributors, 2 * members, 2 * other.members);
         members += other.members;
         return true;
     }

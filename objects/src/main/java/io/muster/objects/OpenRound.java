@@ -1,94 +1,111 @@
 package io.muster.objects;
 
-import io.muster.objects.vectors.Accumulator;
-import io.muster.objects.vectors.Merge;
-import io.muster.objects.vectors.Total;
+import io.muster.objects.Contribution.Terms;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.Status;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
-/** A round of an allreduce to which some parties have contributed. */
-final class OpenRound {
+/** A round of an allreduce to which some parties have contributed. Its subclasses collect what they brought. */
+abstract sealed class OpenRound permits OpenSum, OpenGather {
     final long number;
-    final int parties;
-    final Merge merge;
-    final Accumulator accumulator;
+    final Terms terms;
     private final BitSet counted;
     private int count;
 
-    private OpenRound(long number, int parties, Merge merge, BitSet counted, Accumulator accumulator) {
+    /** By party. It is empty in a round that only log entries before version 3 have reached. */
+    private int[] fingerprints = {};
+
+    OpenRound(long number, Terms terms, BitSet counted) {
         this.number = number;
-        this.parties = parties;
-        this.merge = merge;
+        this.terms = terms;
         this.counted = counted;
-        this.accumulator = accumulator;
         count = counted.cardinality();
     }
 
     /** Begins a round, or refuses. */
-    static OpenRound of(Contributions first, Invocation call) {
-        Contributions.Target target = first.target();
-        Total total = first.total();
-        call.reserve((long) Long.BYTES * total.layout().length()
-                + total.roomToStart(call.isBeforeVersion3())
-                + target.parties() / 8);
-        BitSet counted = new BitSet();
-        first.contributors().forEach(counted::set);
-        return new OpenRound(target.round(), target.parties(), target.merge(), counted, total.toAccumulator());
+    static OpenRound of(Contribution first, Invocation call) {
+        reserveFingerprints(first.terms(), call);
+        OpenRound round = first instanceof PartyValue value
+                ? OpenGather.of(value, call)
+                : OpenSum.of((Contributions) first, call);
+        round.count(first, call);
+        return round;
     }
 
-    /** Adds parties that have not counted, or refuses them all. */
-    void add(Contributions more, Invocation call) {
-        Total total = more.total();
-        if (!total.layout().equals(accumulator.layout())) {
-            throw new Refusal(
-                    Status.BAD_ARGUMENT,
-                    "cannot add " + total.layout() + " to round " + number + ", which holds " + accumulator.layout());
+    /** Adds parties that have not counted and have the round's terms, or refuses them all. */
+    final void add(Contribution more, Invocation call) {
+        if (fingerprints.length == 0) {
+            reserveFingerprints(terms, call);
         }
-        total.checkOverflow(accumulator, "round " + number);
-        call.reserveFootprint(
-                call.isBeforeVersion3()
-                        ? Footprint.atMost(total.growthInVersion2(accumulator))
-                        : total.roomToMergeInto(accumulator));
-        total.mergeInto(accumulator, false);
-        more.contributors().forEach(counted::set);
-        count += more.members();
+        collect(more, call);
+        count(more, call);
     }
 
-    boolean has(int party) {
+    /** Takes in what they brought, or refuses and changes nothing. */
+    abstract void collect(Contribution more, Invocation call);
+
+    /** Once all have counted: what they get, which is an error if it does not fit. */
+    abstract byte[] result();
+
+    abstract long collectedBytes();
+
+    /** Adds the round as it is now. */
+    abstract void save(RoundsImage image);
+
+    private static void reserveFingerprints(Terms terms, Invocation call) {
+        if (!call.isBeforeVersion3()) {
+            call.reserve((long) Integer.BYTES * terms.parties());
+        }
+    }
+
+    private void count(Contribution given, Invocation call) {
+        if (fingerprints.length == 0 && !call.isBeforeVersion3()) {
+            fingerprints = new int[terms.parties()];
+        }
+        for (int member = 0; member < given.members(); member++) {
+            counted.set(given.party(member));
+            if (fingerprints.length > 0) {
+                fingerprints[given.party(member)] = given.fingerprint(member);
+            }
+        }
+        count += given.members();
+    }
+
+    final boolean has(int party) {
         return counted.get(party);
     }
 
-    int count() {
+    final int firstParty() {
+        return counted.nextSetBit(0);
+    }
+
+    final int count() {
         return count;
     }
 
-    IntStream missing() {
-        return IntStream.range(0, parties).filter(party -> !has(party));
+    /** Changes as parties count. */
+    final int[] fingerprints() {
+        return fingerprints;
     }
 
-    long bytes() {
-        return 160 + parties / 4 + accumulator.bytes();
+    final IntStream missing() {
+        return IntStream.range(0, terms.parties()).filter(party -> !has(party));
     }
 
-    OpenRound snapshot() {
-        return new OpenRound(number, parties, merge, (BitSet) counted.clone(), accumulator.snapshot());
+    final long bytes() {
+        return 160 + terms.parties() / 4 + Footprint.ofArray(4L * fingerprints.length) + collectedBytes();
     }
 
-    /** Writes as {@link Accumulator#writePiece} does, and the rest of the round with the first piece. */
-    int writePiece(ByteWriter out, int first, int full) {
-        out.varint(number);
-        if (first == 0) {
-            merge.writeTo(out.varint(parties)).blob(counted.toByteArray());
-        }
-        return accumulator.writePiece(out, first, full);
+    final ByteWriter writeParties(ByteWriter out) {
+        return out.blob(counted.toByteArray());
     }
 
-    /** Reads what follows the number. */
-    static OpenRound readFirstPiece(long number, ByteReader in) {
-        return new OpenRound(
-                number, in.natural(), Merge.read(in), BitSet.valueOf(in.blob()), Accumulator.readFirstPiece(in));
+    static BitSet readParties(ByteReader in) {
+        return BitSet.valueOf(in.blob());
+    }
+
+    final void restoreFingerprints(int[] restored) {
+        fingerprints = restored;
     }
 }

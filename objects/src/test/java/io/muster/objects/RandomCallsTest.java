@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -34,6 +35,9 @@ class RandomCallsTest {
             new SparseLongs(2, new int[] {1}, new long[] {5}),
             List.of("x", 1),
             Map.of("a", new long[] {1, 1}, "b", 1));
+
+    /** Such an error is not a refusal, but what an allreduce's round gives all its parties. */
+    private static final Pattern ENDS_A_ROUND = Pattern.compile("^round \\d+ failed|the total of round");
 
     private final Random random = new Random(4);
 
@@ -72,7 +76,8 @@ class RandomCallsTest {
         assertThat(twin.sendEncoded(method, arguments).result).isEqualTo(reply.result);
         assertThat(FakeHost.partsOf(open, () -> {})).containsExactlyElementsOf(before);
         boolean refused = !reply.isWaiting() && reply.status() != Status.OK;
-        if (refused || twin.object.type().effectOf(method) == Effect.READS) {
+        boolean endedRound = refused && ENDS_A_ROUND.matcher(reply.message()).find();
+        if ((refused && !endedRound) || twin.object.type().effectOf(method) == Effect.READS) {
             assertThat(original.parts()).containsExactlyElementsOf(before);
         }
         return !refused;
@@ -97,6 +102,8 @@ class RandomCallsTest {
             case "tasks fail" -> new Object[] {lease, small, "oops"};
             case "allreduce reduce", "allreduce contribute" ->
                 new Object[] {3, small, lease, "sum", VALUES.get(10 + random.nextInt(4))};
+            case "allreduce allgather" -> new Object[] {3, small, 8 + lease, VALUES.get(random.nextInt(16))};
+            case "allreduce broadcast" -> new Object[] {3, small, 15 + lease, 1, small == 1 ? "a" : null};
             case "tasks await" -> new Object[] {4};
             default -> null;
         };

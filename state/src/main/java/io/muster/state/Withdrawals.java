@@ -36,7 +36,10 @@ record Withdrawals(Namespaces namespaces, ObjectHost host) {
     /** An arrival may count for good, so its withdrawal only joins the wait. */
     static boolean isArrival(CallView call) {
         String method = call.type() + " " + call.method();
-        return method.equals("barrier await") || method.equals("allreduce reduce");
+        return switch (method) {
+            case "barrier await", "allreduce reduce", "allreduce allgather", "allreduce broadcast" -> true;
+            default -> false;
+        };
     }
 
     /** A deployed type may be running its call just now, so that goes on waiting. */

@@ -39,7 +39,7 @@ enum Nature {
                     "checkpoint get" -> READ;
             case "value await", "latch await", "barrier await-round", "allreduce total", "tasks await" -> WATCH;
             case "barrier await" -> namesParty(in) ? NAMED_ARRIVAL : ARRIVAL;
-            case "allreduce reduce" -> NAMED_ARRIVAL;
+            case "allreduce reduce", "allreduce allgather", "allreduce broadcast" -> NAMED_ARRIVAL;
             case "queue take" -> TAKE;
             case "semaphore acquire" -> ACQUIRE;
             case "semaphore renew" -> RENEW;

@@ -21,8 +21,8 @@ public final class Traffic {
     private static final int STATUS_CODES = 128;
 
     /** These take as long as the other parties do, which says nothing of the cluster. */
-    private static final Set<String> WAITS =
-            Set.of("await", "await-round", "take", "acquire", "reduce", "total", "join", "finish");
+    private static final Set<String> WAITS = Set.of(
+            "await", "await-round", "take", "acquire", "reduce", "allgather", "broadcast", "total", "join", "finish");
 
     final Histogram latency = Histogram.builder()
             .name("muster_call_latency")

@@ -55,7 +55,7 @@ final class AnyCall {
                 || method.equals("await")
                 || BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
-                || (type.equals("allreduce") && method.equals("reduce"));
+                || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         operation.blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
         try {
             for (int i = at + 3; i < words.length; i++) {

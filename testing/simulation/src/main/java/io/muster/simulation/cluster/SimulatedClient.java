@@ -164,7 +164,16 @@ public final class SimulatedClient {
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .count();
             Result failure = failed == 1 && !failedEarlier ? ending : afterFailure(ending);
-            calls.forEach(call -> results.add(call.isCompletedExceptionally() ? failure : Result.ok(call.resultNow())));
+            for (int i = 0; i < stage.size(); i++) {
+                // Of all calls, only a contribution can fail and yet have an effect: it may have failed its round.
+                boolean inDoubt =
+                        failed > 1 && !failedEarlier && stage.get(i).method().equals("contribute");
+                var call = calls.get(i);
+                results.add(
+                        !call.isCompletedExceptionally()
+                                ? Result.ok(call.resultNow())
+                                : inDoubt ? Result.NO_ANSWER : failure);
+            }
             failedEarlier |= failed > 0;
             if (failed > 0 && failed < stage.size()) {
                 world.count(process, "call failed beside one that succeeded");

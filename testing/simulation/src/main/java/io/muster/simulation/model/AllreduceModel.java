@@ -1,39 +1,58 @@
 package io.muster.simulation.model;
 
 import io.muster.protocol.Status;
+import java.math.BigInteger;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Sums of vectors of longs, in fewer rounds than an allreduce keeps.
+ * Sums and allgathers of vectors of longs, in fewer rounds than an allreduce keeps.
  *
  * @param awaited the round that each waiter waits for
  */
 record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> awaited) implements Model {
     static final AllreduceModel UNUSED = new AllreduceModel(new TreeMap<>(), new TreeMap<>());
 
-    record Round(long parties, SortedMap<Long, Vector> vectors) {
-        boolean isFull() {
-            return vectors.size() == parties;
+    /** The length is that of the vectors to be summed, or {@link #GATHERED}. */
+    record Round(long parties, int length, SortedMap<Long, Vector> vectors, boolean failed) {
+        static final int GATHERED = -1;
+
+        boolean isOver() {
+            return failed || vectors.size() == parties;
         }
 
-        Vector total() {
-            return vectors.values().stream()
-                    .reduce((left, right) -> left.combine(right, Long::sum))
-                    .orElseThrow();
+        Result result() {
+            if (failed) {
+                return Result.error(Status.ABORTED);
+            } else if (length == GATHERED) {
+                return Result.ok(List.copyOf(vectors.values()));
+            }
+            long[] total = new long[length];
+            for (int i = 0; i < length; i++) {
+                BigInteger sum = BigInteger.ZERO;
+                for (Vector vector : vectors.values()) {
+                    sum = sum.add(BigInteger.valueOf(vector.elements()[i]));
+                }
+                if (sum.bitLength() >= Long.SIZE) {
+                    return Result.error(Status.OVERFLOW);
+                }
+                total[i] = sum.longValue();
+            }
+            return Result.ok(Vector.of(total));
         }
     }
 
     @Override
     public Model run(int call, Request request, Answers answers) {
         return switch (request.method()) {
-            case "reduce", "contribute" -> contribute(call, request, answers);
+            case "reduce", "contribute", "allgather" -> contribute(call, request, answers);
             case "total" -> new AllreduceModel(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
             case "status" -> {
                 long waiting = rounds.values().stream()
-                        .filter(round -> !round.isFull())
+                        .filter(round -> !round.isOver())
                         .mapToLong(round -> round.vectors.size())
                         .findFirst()
                         .orElse(0);
@@ -49,15 +68,23 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
 
     private Model contribute(int call, Request request, Answers answers) {
         long number = request.number(2);
-        Round round = rounds.getOrDefault(number, new Round(request.number(0), new TreeMap<>()));
-        if (round.parties != request.number(0)) {
+        // An allgather has no OP, also where a contribution stands for its lasting effect.
+        boolean gathers = request.arguments().size() == 4;
+        Vector vector = (Vector) request.argument(gathers ? 3 : 4);
+        int length = gathers ? Round.GATHERED : vector.elements().length;
+        Round round = rounds.getOrDefault(number, new Round(request.number(0), length, new TreeMap<>(), false));
+        boolean fits = round.parties == request.number(0) && round.length == length;
+        Vector first = round.vectors.get(request.number(1));
+        if (round.failed || (!fits && first == null && !round.isOver())) {
+            answers.fail(call, Status.ABORTED);
+            Round failed = new Round(round.parties, round.length, new TreeMap<>(), true);
+            return new AllreduceModel(Copies.with(rounds, number, failed), awaited).release(answers);
+        }
+        if (!fits || (first != null && !first.equals(vector))) {
             answers.fail(call, Status.FAILED);
             return this;
         }
-        if (!round.vectors.containsKey(request.number(1))) {
-            round = new Round(
-                    round.parties, Copies.with(round.vectors, request.number(1), (Vector) request.argument(4)));
-        }
+        round = new Round(round.parties, length, Copies.with(round.vectors, request.number(1), vector), false);
         if (!request.isWait()) {
             answers.ok(call, null);
         }
@@ -69,8 +96,8 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
         SortedMap<Integer, Long> later = new TreeMap<>();
         awaited.forEach((waiter, number) -> {
             Round round = rounds.get(number);
-            if (round != null && round.isFull()) {
-                answers.ok(waiter, round.total());
+            if (round != null && round.isOver()) {
+                answers.wake(List.of(waiter), round.result());
             } else {
                 later.put(waiter, number);
             }

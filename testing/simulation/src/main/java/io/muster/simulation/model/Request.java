@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Request(String type, String name, String method, List<@Nullable Object> arguments, long waitLimitMillis) {
     private static final Set<String> READS = Set.of("get", "size", "all", "count", "status", "peek", "find");
 
-    private static final Set<String> WAITS = Set.of("take", "reduce", "total");
+    private static final Set<String> WAITS = Set.of("take", "reduce", "allgather", "total");
 
     public static Request of(String type, String name, String method, @Nullable Object... arguments) {
         return new Request(
@@ -63,7 +63,11 @@ public record Request(String type, String name, String method, List<@Nullable Ob
     public @Nullable Request lastingEffect() {
         if (isWait() && isNamedArrival()) {
             return new Request(
-                    type, name, method.equals("reduce") ? "contribute" : "arrive", arguments, CallHeader.NO_WAIT_LIMIT);
+                    type,
+                    name,
+                    type.equals("allreduce") ? "contribute" : "arrive",
+                    arguments,
+                    CallHeader.NO_WAIT_LIMIT);
         }
         return isRead() || isRepeatableWait() ? null : this;
     }
@@ -74,7 +78,9 @@ public record Request(String type, String name, String method, List<@Nullable Ob
 
     /** Whether this is an arrival at a barrier or an allreduce that names its party and round. */
     public boolean isNamedArrival() {
-        return method.equals("reduce") || (type.equals("barrier") && arguments.size() == 3);
+        return method.equals("reduce")
+                || method.equals("allgather")
+                || (type.equals("barrier") && arguments.size() == 3);
     }
 
     Object argument(int index) {

@@ -4,6 +4,7 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -125,12 +126,30 @@ public final class RandomRequests {
     private Request changeAllreduce(Target allreduce) {
         long round = dice.spread(1, 12) - 1;
         int parties = dice.chance(0.05) ? 1 : allreduce.parties;
-        Object[] arguments = {parties, dice.nextInt(parties), round, "sum", histogram()};
+        int party = dice.nextInt(parties);
+        Vector vector = contribution(party, round, histogram());
+        Object[] arguments = {parties, party, round, "sum", vector};
         return switch (dice.nextInt(5)) {
             case 0 -> waiting(allreduce.call("total", round));
             case 1, 2 -> allreduce.call("contribute", arguments);
-            default -> waiting(allreduce.call("reduce", arguments));
+            default ->
+                waiting(
+                        round % 4 == 3
+                                ? allreduce.call("allgather", parties, party, round, vector)
+                                : allreduce.call("reduce", arguments));
         };
+    }
+
+    /** Mostly what the party gave before, as in a rerun. In every third round, partial sums overflow. */
+    private static Vector contribution(int party, long round, Vector drawn) {
+        long[] elements = drawn.elements();
+        if (elements[0] < 30) {
+            return Vector.of(Arrays.copyOf(elements, elements.length + 1));
+        } else if (elements[0] >= 300) {
+            long base = round % 3 != 1 ? 0 : party == 1 ? -3L << 61 : 3L << 61;
+            Arrays.setAll(elements, i -> base + 1000 * round + (1L << party) * (i + 1));
+        }
+        return drawn;
     }
 
     private Request changeValue(Target value) {

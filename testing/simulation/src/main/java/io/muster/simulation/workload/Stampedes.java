@@ -8,6 +8,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -97,8 +98,7 @@ public final class Stampedes implements Workload {
         int parties = dice.between(3, 6);
         unanswered = parties;
         for (int party = 0; party < parties; party++) {
-            Vector vector =
-                    Vector.of(dice.longs(LENGTH / 4, -1L << 40, 1L << 40).toArray());
+            Vector vector = spoiled(dice.longs(LENGTH / 4, -1L << 40, 1L << 40).toArray());
             dice.pick(callers)
                     .call(Request.of("allreduce", name, "reduce", parties, party, 0, "sum", vector)
                             .withWaitLimit(2000))
@@ -108,6 +108,15 @@ public final class Stampedes implements Workload {
                         }
                     });
         }
+    }
+
+    /** Now and then a contribution has another length, or an element of which two may overflow. */
+    private static Vector spoiled(long[] elements) {
+        int fault = Math.floorMod(elements[0], 16);
+        if (fault >= 8) {
+            elements[1] <<= 23;
+        }
+        return Vector.of(fault == 0 ? Arrays.copyOf(elements, elements.length + 1) : elements);
     }
 
     private Vector histogram() {

@@ -98,7 +98,7 @@ class HistoryTest {
     @Test
     void unknownContributionsToOtherRoundsDoNotHideAnOrder() {
         IntStream.range(0, 30).forEach(round -> send(contribution(0, round, 5)));
-        call(contribution(0, 0, 1), null);
+        fail(send(contribution(0, 0, 1)), Status.FAILED);
         call(contribution(1, 0, 2), null);
         call(Request.of("allreduce", "sums", "total", 0), Vector.of(7));
         assertThatCode(history::check).doesNotThrowAnyException();
