@@ -1,6 +1,7 @@
 package io.muster.cli;
 
 import com.fasterxml.jackson.core.type.TypeReference;
+import io.muster.server.monitor.Ranges;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

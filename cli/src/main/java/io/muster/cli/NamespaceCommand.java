@@ -5,6 +5,7 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.client.NamespaceLimits;
 import io.muster.client.Namespaces;
+import io.muster.server.monitor.NamespaceUsage;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

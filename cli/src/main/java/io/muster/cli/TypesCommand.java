@@ -1,6 +1,7 @@
 package io.muster.cli;
 
 import io.muster.client.Muster;
+import io.muster.server.monitor.Ranges;
 import io.muster.state.Slots;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import io.muster.client.Namespace;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.server.monitor.Inspector;
+import io.muster.server.monitor.NamespaceUsage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

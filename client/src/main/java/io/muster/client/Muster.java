@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -224,6 +225,11 @@ public final class Muster implements AutoCloseable {
     /** The id of the cluster that this client is bound to, once it knows one. */
     public Optional<String> clusterId() {
         return caller.engine().clusterId();
+    }
+
+    /** The cluster's own clock as of the last answer, while the client is connected. Only differences mean anything. */
+    public OptionalLong clusterTimeMillis() {
+        return caller.engine().clusterTime();
     }
 
     /** The address of the node that this client is connected to just now. */

@@ -52,7 +52,7 @@ public record Pressure(
         }
         if (recentlyRefusedCalls > 0) {
             warnings.add(
-                    "has refused %d of its clients' calls in the last minute, as a node or a namespace's quota was full"
+                    "has refused %d of its clients' calls in the last minute; `muster usage` shows what holds the room"
                             .formatted(recentlyRefusedCalls));
         }
         if (heldBackSeconds >= NOTABLE_SECONDS) {

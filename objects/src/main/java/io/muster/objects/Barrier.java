@@ -147,6 +147,7 @@ final class Barrier implements LiveObject {
     }
 
     private byte[] open(Context context) {
+        context.roundEnded();
         byte[] release = withIncarnation(round);
         if (waiters.hasOthersThan(round)) {
             anonymous.wakeEach(release, context);

@@ -13,4 +13,10 @@ public interface Context {
 
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);
+
+    /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
+    default void roundEnded() {}
+
+    /** The same for an object that has one round, and knows how long that took. */
+    default void roundEnded(long millis) {}
 }

@@ -483,6 +483,11 @@ final class Group implements GroupState {
     }
 
     @Override
+    public List<Rounds> takeRounds() {
+        return RoundTimes.take(namespaces);
+    }
+
+    @Override
     public List<HotObject> takeHottest() {
         return sampler.take();
     }

@@ -126,6 +126,9 @@ public interface GroupState {
     /** The few busiest objects since this was last asked, busiest first. It is a sample, and not replicated. */
     List<HotObject> takeHottest();
 
+    /** For each namespace, the rounds that have ended since this was last called. */
+    List<Rounds> takeRounds();
+
     /**
      * The bytes that count toward a {@link Room}'s ceiling.
      *

@@ -17,6 +17,10 @@ final class Namespace {
     /** Whether it refuses growth and named clients' new records, as a full node does. */
     boolean overQuota;
 
+    /** Null until a round has ended. */
+    @Nullable
+    RoundTimes roundTimes;
+
     // What Namespaces last counted and scheduled for it.
     long countedBytes;
     long countedObjects;
@@ -31,6 +35,13 @@ final class Namespace {
     @Nullable
     StoredObject objectOf(CallView call, long key) {
         return objects.find(key, call.bytes(), call.name().offset(), call.name().length());
+    }
+
+    RoundTimes roundTimes() {
+        if (roundTimes == null) {
+            roundTimes = new RoundTimes(generation);
+        }
+        return roundTimes;
     }
 
     boolean isEmpty() {

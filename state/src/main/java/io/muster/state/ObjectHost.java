@@ -135,6 +135,9 @@ final class ObjectHost implements Invocation {
     Waiter addWaiter(@Nullable Client client, Envelope call) {
         long limit = call.call().waitLimitMillis();
         Waits waits = space().room.open(key, object());
+        if (waits.waiterCount() == 0) {
+            waits.since = clocks.clusterTime;
+        }
         Waiter waiter =
                 new Waiter(waits, parkedAs, limit < 0 ? Clocks.NEVER : clocks.now + limit, client, call.sequence());
         space().room.add(waiter);
@@ -313,6 +316,16 @@ final class ObjectHost implements Invocation {
         timerChanged = true;
         // Never at once, or a timer that sets itself again could keep the group from doing anything else.
         timerTime = time < 0 ? Clocks.NEVER : Math.max(time, clocks.now + 1);
+    }
+
+    @Override
+    public void roundEnded() {
+        space().roundTimes().endCycle(key, object().waits, clocks.clusterTime);
+    }
+
+    @Override
+    public void roundEnded(long millis) {
+        space().roundTimes().add(millis, clocks.clusterTime);
     }
 
     private void enter(Namespace in, long targetKey, StoredObject target, Replies to) {

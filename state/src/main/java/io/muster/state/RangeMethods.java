@@ -8,7 +8,6 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
-import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,8 +30,11 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code list GENERATION AFTER LIMIT}: a map of {@code objects} (each with {@code name}, {@code type} and {@code
  *       bytes}), {@code next} and {@code end}. AFTER is null or an earlier {@code next}, which is null once the group
  *       has no more. A cursor is good in any group, so keeping the last one makes a walk exact across splits.
- *   <li>{@code waiting}: a map of {@code objects} (each with {@code namespace}, {@code name}, {@code type} and {@code
- *       count}) and {@code end}.
+ *   <li>{@code waiting}: a map of {@code objects} (each with {@code namespace}, {@code name}, {@code type}, {@code
+ *       count}, the cluster time {@code since} or -1, the group's last {@code time}, and for some the encoded result of {@code status}), how many are
+ *       {@code unlisted}, and {@code end}.
+ *   <li>{@code rounds}: a map of {@code namespaces} (each with {@code namespace} and the vector {@code seconds}: a cluster
+ *       second, how many rounds ended in it, and their total and longest milliseconds) and {@code end}.
  * </ul>
  */
 record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others) {
@@ -63,7 +65,8 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
                     Values.result(new Usage(spaces, end).byNamespace(in.hasMore() ? generations(in) : null));
                 case "clients" -> Values.result(new Usage(spaces, end).byClient(number(in), lastNumber(in)));
                 case "list" -> list(number(in), cursor(in), lastNumber(in));
-                case "waiting" -> waiting();
+                case "waiting" -> Values.result(WaitReport.of(spaces, end, withoutArguments(call)));
+                case "rounds" -> Values.result(RoundTimes.report(spaces, end));
                 default -> others.run(call, full);
             };
         } catch (MalformedException e) {
@@ -101,7 +104,7 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
         page.put(
                 "objects",
                 found.subList(0, count).stream()
-                        .map(listed -> describe(listed.object, "bytes", listed.object.bytes()))
+                        .map(listed -> describe(listed.object))
                         .toList());
         page.put("next", found.size() > wanted ? found.get(count - 1).key : null);
         page.put("end", end);
@@ -123,34 +126,21 @@ record RangeMethods(Namespaces spaces, int slot, int end, OperatorMethods others
         return found;
     }
 
-    private byte[] waiting() {
-        List<Map<String, Object>> objects = new ArrayList<>();
-        for (Namespace space : spaces.all()) {
-            space.room.byObject().stream()
-                    .filter(waits -> !space.sealed && (waits.waiterCount() > 0 || isTasks(waits.object)))
-                    .limit(MAX_LISTED - objects.size())
-                    .forEach(waits -> {
-                        Map<String, Object> described = describe(waits.object, "count", waits.waiterCount());
-                        described.put("namespace", space.generation);
-                        objects.add(described);
-                    });
-        }
-        return Values.result(Map.of("objects", objects, "end", end));
-    }
-
-    /** Unfinished tasks have a timer, and matter most when no worker is left to wait for them. */
-    private static boolean isTasks(StoredObject object) {
-        return object.live.type().name().equals(TaskCalls.TYPE);
-    }
-
-    private static Map<String, Object> describe(StoredObject object, String measure, long amount) {
-        return new HashMap<>(Map.of(
+    private static Map<String, Object> describe(StoredObject object) {
+        return Map.of(
                 "name",
                 new String(object.name, UTF_8),
                 "type",
                 object.live.type().name(),
-                measure,
-                amount));
+                "bytes",
+                object.bytes());
+    }
+
+    private static CallView withoutArguments(CallView call) {
+        if (call.argumentsLength() > 0) {
+            throw new MalformedException("there are too many");
+        }
+        return call;
     }
 
     /** A vector, or one number. */

@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One object's waiters, in arrival order, and its timer. Their numbers rise, so one is found by binary search. */
 final class Waits {
+    static final long UNKNOWN = -1;
+
     final long key;
     final StoredObject object;
 
     @Nullable
     Alarm timer;
+
+    /** For monitoring: the cluster time since which somebody has waited in this round. It is in no snapshot. */
+    long since = UNKNOWN;
 
     /** Those that have ended stay in place until they are half of it. */
     private List<Waiter> waiters = new ArrayList<>(1);

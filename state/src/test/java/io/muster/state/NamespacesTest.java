@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 
 class NamespacesTest {
@@ -103,11 +104,11 @@ class NamespacesTest {
         group.send(named("x", 1).in(2).await("b", 3));
         group.send(named("x", 2).in(2).add("c"));
 
-        assertThat(group.call(reader().call("$range", "0", "waiting")))
-                .isEqualTo(Map.of(
-                        "objects",
-                        List.of(Map.of("namespace", 2L, "name", "b", "type", "barrier", "count", 2L)),
-                        "end",
-                        (long) Slots.COUNT));
+        Map<?, ?> answer = (Map<?, ?>) group.call(reader().call("$range", "0", "waiting"));
+        assertThat((List<?>) answer.get("objects"))
+                .singleElement(InstanceOfAssertFactories.MAP)
+                .containsAllEntriesOf(Map.of("namespace", 2L, "name", "b", "type", "barrier", "count", 2L))
+                .containsKeys("since", "status");
+        assertThat(answer.get("end")).isEqualTo((long) Slots.COUNT);
     }
 }

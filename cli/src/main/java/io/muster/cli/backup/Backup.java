@@ -2,10 +2,10 @@ package io.muster.cli.backup;
 
 import io.muster.cli.ClusterView;
 import io.muster.cli.CommandFailure;
-import io.muster.cli.Ranges;
 import io.muster.client.Muster;
 import io.muster.placement.ClusterHealth;
 import io.muster.protocol.Operation;
+import io.muster.server.monitor.Ranges;
 import io.muster.state.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package io.muster.cli.backup;
 
-import io.muster.cli.Ranges;
 import io.muster.protocol.ByteWriter;
+import io.muster.server.monitor.Ranges;
 import io.muster.state.Unpacker;
 import java.util.Arrays;
 import java.util.List;

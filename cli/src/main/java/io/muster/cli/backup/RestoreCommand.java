@@ -2,9 +2,9 @@ package io.muster.cli.backup;
 
 import io.muster.cli.ClusterOptions;
 import io.muster.cli.CommandFailure;
-import io.muster.cli.Ranges;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.server.monitor.Ranges;
 import io.muster.state.Slots;
 import io.muster.state.Unpacker;
 import java.io.IOException;

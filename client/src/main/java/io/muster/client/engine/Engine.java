@@ -13,6 +13,7 @@ import io.muster.protocol.TaskCalls;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -151,6 +152,11 @@ public final class Engine {
 
     public synchronized Optional<String> clusterId() {
         return Optional.ofNullable(home.clusterId());
+    }
+
+    public synchronized OptionalLong clusterTime() {
+        Channel channel = home.current();
+        return channel == null ? OptionalLong.empty() : OptionalLong.of(channel.clusterTime);
     }
 
     public synchronized Optional<String> node() {

@@ -106,7 +106,7 @@ public final class HttpPort {
             return text(FORBIDDEN, "a run token reaches only the objects of its namespace");
         }
         if (path.equals("/metrics")) {
-            return response(OK, Metrics.CONTENT_TYPE, Metrics.scrape(monitor));
+            return response(OK, Metrics.CONTENT_TYPE, Metrics.scrape(monitor, page::ownClient));
         }
         if (!role.isOperator()) {
             return text(FORBIDDEN, "the status page needs the operator's token");
@@ -114,7 +114,7 @@ public final class HttpPort {
         return switch (path) {
             case "/" -> resource("status.html", "text/html");
             case "/status.css" -> resource("status.css", "text/css");
-            case "/status.js" -> resource("status.js", "text/javascript");
+            case "/status.js", "/work.js", "/parts.js" -> resource(path.substring(1), "text/javascript");
             case "/status.json" -> response(OK, "application/json", page.json());
             default -> text(NOT_FOUND, "try /, /metrics, /health or /ready");
         };

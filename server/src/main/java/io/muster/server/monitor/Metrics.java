@@ -1,5 +1,6 @@
 package io.muster.server.monitor;
 
+import io.muster.client.Muster;
 import io.muster.node.NodeStatus;
 import io.muster.node.Pressure;
 import io.muster.placement.Member;
@@ -12,15 +13,18 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** One scrape of a node's metrics. No label holds a user's text, so the number of series is fixed. */
+/** One scrape of a node's metrics. Only round times have a user's text in a label, and their series are limited. */
 final class Metrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
@@ -28,11 +32,13 @@ final class Metrics {
 
     private Metrics() {}
 
-    static byte[] scrape(Monitor monitor) throws IOException {
+    static byte[] scrape(Monitor monitor, Supplier<Muster.Builder> clients) throws IOException {
         Metrics metrics = new Metrics();
         Monitor.Look look = monitor.look();
         metrics.addTraffic(monitor.traffic());
         metrics.addNode(look);
+        HistogramSnapshot rounds = monitor.rounds().collect(clients);
+        metrics.registry.register((Collector) () -> rounds);
         metrics.addReplicas(look.status());
         JvmMemoryMetrics.builder().register(metrics.registry);
         JvmGarbageCollectorMetrics.builder().register(metrics.registry);

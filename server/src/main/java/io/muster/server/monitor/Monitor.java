@@ -8,6 +8,7 @@ import io.muster.placement.ClusterMap;
 import io.muster.placement.ReplicaReport;
 import io.muster.server.net.EventThread;
 import io.muster.state.HotObject;
+import io.muster.state.Rounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,6 +28,7 @@ public final class Monitor {
     private final EventThread nodeThread;
     private final Traffic traffic;
     private final Deque<long[]> periods = new ArrayDeque<>();
+    private final RoundMetrics rounds = new RoundMetrics();
     private long[] totals;
     private volatile List<HotObject> hottest = List.of();
 
@@ -64,11 +66,19 @@ public final class Monitor {
         this.nodeThread = nodeThread;
         this.traffic = traffic;
         totals = traffic.totals();
+        // The rounds that the log has replayed were counted before the restart.
+        nodeThread.execute(() -> node.replicas().stream()
+                .filter(Group::hasState)
+                .forEach(group -> group.state().takeRounds()));
         ownThread.every(TimeUnit.SECONDS.toMillis(Activity.PERIOD_SECONDS), this::endPeriod);
     }
 
     Traffic traffic() {
         return traffic;
+    }
+
+    RoundMetrics rounds() {
+        return rounds;
     }
 
     /** Blocks, and throws if the node's thread does not answer in time. */
@@ -92,7 +102,17 @@ public final class Monitor {
         nodeThread.execute(() -> {
             node.publishActivity(activity);
             hottest = takeHottest();
+            takeRounds();
         });
+    }
+
+    private void takeRounds() {
+        for (Group group : node.replicas()) {
+            List<Rounds> taken = group.hasState() ? group.state().takeRounds() : List.of();
+            if (!taken.isEmpty() && group.report().primary() == node.id()) {
+                taken.forEach(rounds::add);
+            }
+        }
     }
 
     /** Backups' samples are taken too, or one that became primary would report all that it ever applied. */

@@ -6,9 +6,6 @@ import io.muster.placement.ClusterMap;
 import io.muster.placement.Group;
 import io.muster.placement.Member;
 import io.muster.placement.ReplicaReport;
-import io.muster.server.monitor.Inspector.OpenTasks;
-import io.muster.server.monitor.Inspector.Waiting;
-import io.muster.server.monitor.Inspector.WaitingBarrier;
 import io.muster.state.HotObject;
 import io.muster.state.Slots;
 import java.util.ArrayList;
@@ -19,18 +16,20 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the status page shows.
  *
  * @param history of the whole cluster, newest first
- * @param barriers null, as {@code tasks} is, if a group did not answer
  */
 record Overview(
         String clusterId,
         int node,
+        Verdict verdict,
         List<String> problems,
         List<String> warnings,
         List<String> advice,
@@ -39,8 +38,7 @@ record Overview(
         List<NodeRow> nodes,
         List<GroupRow> groups,
         List<HotRow> hottest,
-        @Nullable List<WaitingBarrier> barriers,
-        @Nullable List<OpenTasks> tasks) {
+        Work work) {
 
     /** One node's answer. */
     record Report(NodeStatus status, Activity activity) {}
@@ -64,6 +62,7 @@ record Overview(
         }
     }
 
+    /** {@code bytes} is null if the node does not answer. */
     record NodeRow(
             int id,
             String address,
@@ -71,10 +70,10 @@ record Overview(
             String state,
             int replicas,
             int primaries,
-            long bytes,
+            @Nullable Long bytes,
             @Nullable Period now) {}
 
-    /** {@code target} is where its replicas are to be, and {@code state} says what keeps it from that. */
+    /** {@code target} is where its replicas are to be, and {@code state} says what keeps it from that. Without a primary, its counts are null. */
     record GroupRow(
             int id,
             boolean directory,
@@ -82,43 +81,49 @@ record Overview(
             int primary,
             List<Integer> voters,
             List<Integer> target,
-            long objects,
-            long waiters) {}
+            @Nullable Long objects,
+            @Nullable Long waiters) {}
 
     record HotRow(@Nullable String namespace, String type, String name, long rate) {}
 
     static Overview of(
-            ClusterMap map,
-            int node,
-            Map<Integer, Report> reports,
-            Map<Long, String> namespaces,
-            @Nullable Waiting waiting) {
+            ClusterMap map, int node, Map<Integer, Report> reports, Set<Integer> blank, Names names, Work work) {
         Map<Integer, List<ReplicaReport>> replicas = new HashMap<>();
+        blank.forEach(id -> replicas.put(id, List.of()));
         reports.forEach((id, report) -> replicas.put(id, report.status.replicas()));
         ClusterHealth health = ClusterHealth.of(map, replicas);
         List<Activity> activities =
                 reports.values().stream().map(Report::activity).toList();
+        List<NodeRow> nodes = health.nodes().stream()
+                .filter(summary -> summary.member().state() != Member.State.REMOVED)
+                .map(summary -> row(summary, reports.get(summary.member().id())))
+                .toList();
+        List<String> warnings =
+                warnings(reports.values().stream().map(Report::status).toList(), work);
         return new Overview(
                 map.clusterId(),
                 node,
+                Verdict.of(map, health, nodes, !warnings.isEmpty()),
                 health.problems(),
-                NodeStatus.warningsOf(
-                        reports.values().stream().map(Report::status).toList()),
+                warnings,
                 health.stuckGroups().stream()
                         .map(ClusterHealth.StuckGroup::advice)
                         .distinct()
                         .toList(),
                 Activity.PERIOD_SECONDS,
                 history(activities),
-                health.nodes().stream()
-                        .filter(summary -> summary.member().state() != Member.State.REMOVED)
-                        .map(summary ->
-                                row(summary, reports.get(summary.member().id())))
-                        .toList(),
+                nodes,
                 map.groups().stream().map(group -> row(group, health, replicas)).toList(),
-                hottest(activities, namespaces),
-                waiting == null ? null : waiting.barriers(),
-                waiting == null ? null : waiting.tasks());
+                hottest(activities, names),
+                work);
+    }
+
+    private static List<String> warnings(List<NodeStatus> nodes, Work work) {
+        Stream<String> quotas = Stream.ofNullable(work.runs())
+                .flatMap(runs -> runs.rows().stream())
+                .filter(Run::overQuota)
+                .map(run -> "namespace " + run.name() + " is over its quota, so calls that add data to it are refused");
+        return Stream.concat(quotas, NodeStatus.warningsOf(nodes).stream()).toList();
     }
 
     /** Periods are lined up by their age, which needs no agreement between clocks. */
@@ -137,13 +142,13 @@ record Overview(
         return sums.stream().map(Period::of).toList();
     }
 
-    private static List<HotRow> hottest(List<Activity> activities, Map<Long, String> namespaces) {
+    private static List<HotRow> hottest(List<Activity> activities, Names names) {
         return activities.stream()
                 .flatMap(activity -> activity.hottest().stream())
                 .sorted(Comparator.comparingLong(HotObject::calls).reversed())
                 .limit(Activity.HOTTEST)
                 .map(hot -> new HotRow(
-                        hot.namespace() == 0 ? null : namespaces.getOrDefault(hot.namespace(), "#" + hot.namespace()),
+                        names.of(hot.namespace()),
                         hot.type(),
                         hot.name(),
                         Math.ceilDiv(hot.calls(), Activity.PERIOD_SECONDS)))
@@ -153,8 +158,8 @@ record Overview(
     private static NodeRow row(ClusterHealth.NodeSummary summary, @Nullable Report report) {
         Member member = summary.member();
         String standing = member.state().name().toLowerCase(Locale.ROOT);
-        String liveness = report == null ? "down" : report.status.full() ? "full" : "up";
-        List<ReplicaReport> replicas = report == null ? List.of() : report.status.replicas();
+        String liveness =
+                report == null ? (summary.answered() ? "blank" : "down") : report.status.full() ? "full" : "up";
         List<long[]> periods = report == null ? List.of() : report.activity.periods();
         return new NodeRow(
                 member.id(),
@@ -163,7 +168,11 @@ record Overview(
                 liveness.equals("up") && member.state() != Member.State.ACTIVE ? standing : liveness,
                 summary.replicas(),
                 summary.primaries(),
-                replicas.stream().mapToLong(ReplicaReport::bytes).sum(),
+                report == null
+                        ? null
+                        : report.status.replicas().stream()
+                                .mapToLong(ReplicaReport::bytes)
+                                .sum(),
                 periods.isEmpty() ? null : Period.of(periods.getFirst()));
     }
 
@@ -180,8 +189,8 @@ record Overview(
                 primary,
                 health.votersOf(group.id()),
                 group.intended(),
-                report == null ? 0 : report.objects(),
-                report == null ? 0 : report.waiters());
+                report == null ? null : report.objects(),
+                report == null ? null : report.waiters());
     }
 
     private static String stateOf(Group group, @Nullable ReplicaReport primary) {

@@ -4,21 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
-import io.muster.client.Namespace;
 import io.muster.node.NodeStatus;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Joining;
 import io.muster.placement.Member;
 import io.muster.protocol.Operation;
-import io.muster.server.monitor.Inspector.Waiting;
+import io.muster.server.BlankNodes;
 import io.muster.server.text.JsonText;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class StatusPage {
     private static final Duration FRESH_FOR = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofMillis(1500);
-    private static final int MAX_BARRIERS = 100;
 
     private final Monitor monitor;
     private final Supplier<Muster.Builder> operators;
@@ -53,26 +51,23 @@ final class StatusPage {
         ClusterMap map = look.map();
         int self = look.status().node();
         Map<Integer, Overview.Report> reports = new ConcurrentHashMap<>();
-        Map<Long, String> namespaces = new ConcurrentHashMap<>();
-        AtomicReference<Waiting> waiting = new AtomicReference<>();
-        try (Inspector inspector = new Inspector(() -> clientOf(address));
+        Set<Integer> blank = ConcurrentHashMap.newKeySet();
+        Names names = new Names();
+        Work work;
+        try (Muster muster = ownClient().build();
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (Member member : map.members()) {
                 if (member.state() != Member.State.REMOVED) {
-                    attempt(threads, () -> ask(member, map.clusterId(), reports));
+                    threads.execute(() -> ask(member, map.clusterId(), reports, blank));
                 }
             }
-            attempt(threads, () -> waiting.set(inspector.waiting(MAX_BARRIERS)));
-            attempt(threads, () -> {
-                for (Namespace namespace : inspector.namespaces()) {
-                    namespaces.put(namespace.generation(), namespace.name());
-                }
-            });
+            work = Work.ask(muster, map, names);
         }
-        return Overview.of(map, self, reports, namespaces, waiting.get());
+        return Overview.of(map, self, reports, blank, names, work);
     }
 
-    private void ask(Member member, String clusterId, Map<Integer, Overview.Report> reports) {
+    /** The page matters most when something is down, and it shows what did not answer. */
+    private void ask(Member member, String clusterId, Map<Integer, Overview.Report> reports, Set<Integer> blank) {
         try (Muster node = clientOf(member.address()).build()) {
             NodeStatus status = NodeStatus.decode(read(node, "status"));
             byte[] activity = read(node, "activity");
@@ -80,7 +75,16 @@ final class StatusPage {
                     && clusterId.equals(node.clusterId().orElse(null))) {
                 reports.put(member.id(), new Overview.Report(status, Activity.decode(activity)));
             }
+        } catch (MusterException e) {
+            if (BlankNodes.caused(e)) {
+                blank.add(member.id());
+            }
         }
+    }
+
+    /** A client of this node, for a quick question. */
+    Muster.Builder ownClient() {
+        return clientOf(address);
     }
 
     private Muster.Builder clientOf(String address) {
@@ -89,15 +93,5 @@ final class StatusPage {
 
     private static byte[] read(Muster node, String method) {
         return (byte[]) Objects.requireNonNull(node.read(Operation.NODE_TYPE, Joining.NAME, method));
-    }
-
-    private static void attempt(ExecutorService threads, Runnable question) {
-        threads.execute(() -> {
-            try {
-                question.run();
-            } catch (MusterException _) {
-                // The page matters most when something is down, and it shows what did not answer.
-            }
-        });
     }
 }

@@ -8,6 +8,7 @@ import io.muster.cli.local.LocalCluster;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
+import io.muster.server.monitor.Ranges;
 import io.muster.state.Slots;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.placement.Member;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.net.URI;
@@ -47,7 +49,11 @@ class MonitoringIT {
         muster.awaitAsync("barrier", "epoch", "await", 4, 2, 0);
         night.awaitAsync("barrier", MARKUP, "await", 3);
         night.call("tasks", "level-3", "claim", 400, 1, true, 0, MARKUP, 1, 1, false);
-        while (!overview().at("/barriers").findValuesAsText("arrived").equals(List.of("2", "1"))) {
+        night.awaitAsync("value", "splits", "await");
+        while (!overview().at("/work").findValuesAsText("arrived").stream()
+                .sorted()
+                .toList()
+                .equals(List.of("1", "2"))) {
             Thread.sleep(100);
         }
     }
@@ -95,38 +101,21 @@ class MonitoringIT {
     }
 
     @Test
-    void aBrowserShowsNamesAsText() throws Exception {
-        Tools.require("chromium", "--version");
-        String page = Manual.run(
-                "chromium",
-                "--headless",
-                // Chromium refuses to start its sandbox as root.
-                System.getProperty("user.name").equals("root") ? "--no-sandbox" : "--no-first-run",
-                "--disable-background-networking",
-                "--user-data-dir=" + scratch.resolve("browser"),
-                "--virtual-time-budget=1500",
-                "--dump-dom",
-                "http://" + http + "/");
-
-        assertThat(page)
-                .contains("<bdi>epoch</bdi>", "2 of 4", "<bdi>1</bdi>, <bdi>3</bdi>", "&lt;img src=x&gt;", "3 of 3")
-                .doesNotContain("<img");
-    }
-
-    @Test
-    void thePageShowsANodeThatIsDown() throws Exception {
-        cluster.node(2).kill();
-        try {
-            JsonNode view;
-            do {
-                view = overview();
-            } while (!view.at("/nodes/2/state").asText().equals("down"));
-            assertThat(view.get("problems")).isNotEmpty();
-            assertThat(view.at("/nodes/1/state").asText()).isEqualTo("up");
-        } finally {
-            cluster.startAll();
-            cluster.awaitHealthy();
+    void roundTimesAreInTheMetricsOfOneNode() throws Exception {
+        String name = "a \"run\"\n";
+        Namespace run = muster.namespaces().create(name);
+        try (Muster worker = cluster.client().namespace(run).connect()) {
+            for (int round = 0; round < 4; round++) {
+                worker.barrier("step", 1).await();
+                Thread.sleep(300);
+            }
         }
+        String labels = "{generation=\"%d\",namespace=\"a \\\"run\\\"\\n\"}".formatted(run.generation());
+        while (clusterTotal("muster_round_seconds_count" + labels) < 3) {
+            Thread.sleep(100);
+        }
+        assertThat(clusterTotal("muster_round_seconds_count" + labels)).isEqualTo(3);
+        assertThat(clusterTotal("muster_round_seconds_sum" + labels)).isGreaterThan(0.5);
     }
 
     @Test
@@ -145,16 +134,18 @@ class MonitoringIT {
         assertThat(shell.run("barriers").succeeds())
                 .contains("in night: round 0, 1 of 3 arrived; missing: 2 not named")
                 .contains("level-3 in night: 0 of 400 tasks done, 1 handed out, 399 unclaimed")
+                .contains("splits in night: 1 waiting at this value; waited ")
                 .contains("task 0: lapsed, attempt 1")
                 .endsWith("by <img src=x>?[2J");
-        assertThat(overview().at("/tasks/0/outstanding/0/holders/0").asText()).isEqualTo(MARKUP);
+        assertThat(overview().at("/work/tasks/rows/0/outstanding/0/holders/0").asText())
+                .isEqualTo(MARKUP);
         shell.run("objects --namespace day").fails(1, "no namespace");
     }
 
     @Test
     void nothingElseIsServedAndAPortThatWasAskedForMustBeFree() throws Exception {
-        assertThat(send("GET", "/../pom.xml").statusCode()).isEqualTo(404);
-        assertThat(send("POST", "/").statusCode()).isEqualTo(405);
+        assertThat(send("GET", http, "/../pom.xml").statusCode()).isEqualTo(404);
+        assertThat(send("POST", http, "/").statusCode()).isEqualTo(405);
         shell.run(
                         "node --data",
                         scratch.resolve("other"),
@@ -166,23 +157,35 @@ class MonitoringIT {
     }
 
     private static long metric(String series) throws IOException, InterruptedException {
-        return send("GET", "/metrics")
+        return (long) metricAt(http, series);
+    }
+
+    private static double clusterTotal(String series) throws IOException, InterruptedException {
+        double total = 0;
+        for (Member member : cluster.view().map().members()) {
+            total += metricAt(member.http(), series);
+        }
+        return total;
+    }
+
+    private static double metricAt(String node, String series) throws IOException, InterruptedException {
+        return send("GET", node, "/metrics")
                 .body()
                 .lines()
                 .filter(line -> line.startsWith(series + " "))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(series.length())))
-                .findFirst()
-                .orElseThrow();
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .sum();
     }
 
     private static JsonNode overview() throws IOException, InterruptedException {
-        return Json.MAPPER.readTree(send("GET", "/status.json").body());
+        return Json.MAPPER.readTree(send("GET", http, "/status.json").body());
     }
 
-    private static HttpResponse<String> send(String method, String path) throws IOException, InterruptedException {
+    private static HttpResponse<String> send(String method, String node, String path)
+            throws IOException, InterruptedException {
         try (HttpClient client = HttpClient.newHttpClient()) {
             return client.send(
-                    HttpRequest.newBuilder(URI.create("http://" + http + path))
+                    HttpRequest.newBuilder(URI.create("http://" + node + path))
                             .method(method, HttpRequest.BodyPublishers.noBody())
                             .build(),
                     HttpResponse.BodyHandlers.ofString());

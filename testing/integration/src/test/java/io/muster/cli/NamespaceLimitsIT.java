@@ -53,7 +53,7 @@ class NamespaceLimitsIT {
             assertThat(eventually(() -> !isAccepted(inside, "more"))).isTrue();
             assertThatThrownBy(() -> inside.value("more").set(new byte[2 * VALUE_BYTES]))
                     .hasMessageContaining("over its quota");
-            assertThat(shell.run("status --wait 50s").succeeds()).contains("is strained", "quota was full");
+            assertThat(shell.run("status --wait 50s").succeeds()).contains("is strained", "has refused");
             assertThat(isAccepted(outside, "more")).isTrue();
             assertThat((byte[]) inside.value("v0").get()).hasSize(VALUE_BYTES);
             assertThat(shell.run("namespace extend greedy --ttl 3d").succeeds()).contains("3d 0h left");

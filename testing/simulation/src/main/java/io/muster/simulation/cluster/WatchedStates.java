@@ -13,6 +13,7 @@ import io.muster.state.LooseEnd;
 import io.muster.state.Objection;
 import io.muster.state.Replies;
 import io.muster.state.Room;
+import io.muster.state.Rounds;
 import io.muster.state.Slots;
 import io.muster.state.Staging;
 import java.util.List;
@@ -274,6 +275,11 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public void read(Envelope envelope, Replies replies) {
             state.read(envelope, replies);
+        }
+
+        @Override
+        public List<Rounds> takeRounds() {
+            return state.takeRounds();
         }
 
         @Override

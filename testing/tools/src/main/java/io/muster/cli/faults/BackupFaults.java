@@ -1,10 +1,10 @@
 package io.muster.cli.faults;
 
 import io.muster.cli.Patience;
-import io.muster.cli.Ranges;
 import io.muster.client.Muster;
 import io.muster.faults.check.Cut;
 import io.muster.faults.load.Loads;
+import io.muster.server.monitor.Ranges;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
-package io.muster.cli;
+package io.muster.server.monitor;
 
 import io.muster.client.Muster;
+import io.muster.placement.Group;
 import io.muster.protocol.Operation;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -12,22 +12,28 @@ import java.util.stream.Stream;
 /** Calls a {@code $range} method on every group that owns some slots. The groups' own answers say where each ends. */
 public record Ranges(Muster muster) {
     /** One group's answer, which covers the slots from {@code start}. */
-    public record Answer(int start, Map<?, ?> fields) {
+    public record Answer(int start, Map<?, ?> fields) implements Fields {
         public int end() {
             return (int) number("end");
         }
+    }
 
-        public long number(String field) {
-            return (Long) Objects.requireNonNull(fields.get(field));
-        }
+    /** The answers that came, which are whole if every group gave one. */
+    record Partial(List<Answer> answers, boolean isWhole) {}
 
-        public boolean is(String field) {
-            return Objects.equals(fields.get(field), true);
-        }
-
-        public String text(String field) {
-            return String.valueOf(fields.get(field));
-        }
+    /** Asks these groups at once, and any that have split off them since. It never fails. */
+    CompletableFuture<Partial> readWhatAnswers(List<Group> groups, String method) {
+        List<CompletableFuture<List<Answer>>> walks = groups.stream()
+                .map(group ->
+                        walk(group.id(), group.end(), slot -> muster.readAsync(Operation.RANGE_TYPE, slot, method)))
+                .toList();
+        return CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new))
+                .handle((_, failure) -> new Partial(
+                        walks.stream()
+                                .filter(walk -> !walk.isCompletedExceptionally())
+                                .flatMap(walk -> walk.join().stream())
+                                .toList(),
+                        failure == null));
     }
 
     public List<Answer> read(int start, int end, String method) {

@@ -1,0 +1,62 @@
+package io.muster.server.monitor;
+
+import io.muster.client.Muster;
+import io.muster.client.NamespaceLimits;
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Group;
+import io.muster.state.Slots;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster's runs are doing, as far as its groups answer.
+ *
+ * @param runs null if the directory did not answer
+ * @param whole whether every group said who waits
+ */
+record Work(
+        @Nullable Cut<Run> runs,
+        Cut<Waiting.Barrier> barriers,
+        Cut<Waiting.Tasks> tasks,
+        Cut<Waiting.Other> others,
+        long unlisted,
+        boolean whole) {
+    /** The first rows of a list, and how many more it has. */
+    record Cut<T>(List<T> rows, int more) {
+        private static final int ROWS = 100;
+
+        static <T> Cut<T> of(List<T> all) {
+            int shown = Math.min(ROWS, all.size());
+            return new Cut<>(all.subList(0, shown), all.size() - shown);
+        }
+    }
+
+    /** Asks all groups at once, and fills in the namespaces' names by generation. */
+    static Work ask(Muster muster, ClusterMap map, Names names) {
+        Ranges ranges = new Ranges(muster);
+        List<Group> groups = map.groups().stream()
+                .filter(group -> group.id() != Slots.DIRECTORY)
+                .toList();
+        CompletableFuture<Ranges.Partial> waits = ranges.readWhatAnswers(groups, "waiting");
+        CompletableFuture<Ranges.Partial> usage = ranges.readWhatAnswers(groups, "usage");
+        CompletableFuture<Ranges.Partial> rounds = ranges.readWhatAnswers(groups, "rounds");
+        List<NamespaceLimits> limits = muster.namespaces()
+                .limitsAsync()
+                .<@Nullable List<NamespaceLimits>>handle((found, _) -> found)
+                .join();
+        if (limits != null) {
+            limits.forEach(each -> names.add(each.namespace()));
+        }
+        CompletableFuture.allOf(waits, usage, rounds).join();
+        long now = muster.clusterTimeMillis().orElse(0);
+        Waiting waiting = Waiting.of(waits.join().answers(), names::of, now);
+        return new Work(
+                limits == null ? null : Cut.of(Run.all(limits, usage.join(), rounds.join(), now)),
+                Cut.of(waiting.barriers()),
+                Cut.of(waiting.tasks()),
+                Cut.of(waiting.others()),
+                waiting.unlisted(),
+                waits.join().isWhole());
+    }
+}

@@ -1,0 +1,95 @@
+package io.muster.state;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long one namespace's latest rounds took in one group, in cluster time. It is in no snapshot, but every replica
+ * keeps it, so it outlives a failover.
+ */
+final class RoundTimes {
+    private static final int SECONDS_KEPT = 120;
+    private static final int OBJECTS_KEPT = 256;
+    private static final int NAMESPACES_REPORTED = 100;
+
+    private final long namespace;
+    private final Deque<Second> history = new ArrayDeque<>(1);
+    private final Long2LongLinkedOpenHashMap lastEndByObject = new Long2LongLinkedOpenHashMap(1);
+    private @Nullable Rounds untaken;
+
+    /** The rounds that ended in one second. */
+    private record Second(long second, Rounds rounds) {}
+
+    RoundTimes(long namespace) {
+        this.namespace = namespace;
+        lastEndByObject.defaultReturnValue(Waits.UNKNOWN);
+    }
+
+    /** A round lasts from the end of the object's last. Its first lasts from its first wait, if that is known. */
+    void endCycle(long key, @Nullable Waits waits, long now) {
+        long began = lastEndByObject.putAndMoveToLast(key, now);
+        if (lastEndByObject.size() > OBJECTS_KEPT) {
+            lastEndByObject.removeFirstLong();
+        }
+        if (waits != null) {
+            began = began == Waits.UNKNOWN ? waits.since : began;
+            waits.since = now;
+        }
+        if (began != Waits.UNKNOWN) {
+            add(now - began, now);
+        }
+    }
+
+    void add(long millis, long now) {
+        Rounds one = new Rounds(namespace, 1, millis, millis);
+        untaken = untaken == null ? one : untaken.plus(one);
+        long second = now / 1000;
+        boolean sameSecond = !history.isEmpty() && history.getLast().second == second;
+        history.add(new Second(second, sameSecond ? history.removeLast().rounds.plus(one) : one));
+        if (history.size() > SECONDS_KEPT) {
+            history.removeFirst();
+        }
+    }
+
+    /** The rounds that have ended since this was last called. */
+    static List<Rounds> take(Namespaces spaces) {
+        return spaces.all().stream()
+                .map(space -> space.roundTimes)
+                .filter(times -> times != null && times.untaken != null)
+                .map(times -> Objects.requireNonNull(times).take())
+                .toList();
+    }
+
+    /** The result of {@code $range rounds}. */
+    static Map<String, Object> report(Namespaces spaces, int end) {
+        List<Map<String, Object>> namespaces = spaces.all().stream()
+                .map(space -> space.roundTimes)
+                .filter(Objects::nonNull)
+                .filter(times -> !times.history.isEmpty())
+                .sorted(Comparator.comparingLong(times -> -times.history.getLast().second))
+                .limit(NAMESPACES_REPORTED)
+                .map(times -> Map.<String, Object>of("namespace", times.namespace, "seconds", times.flatHistory()))
+                .toList();
+        return Map.of("namespaces", namespaces, "end", end);
+    }
+
+    private Rounds take() {
+        Rounds taken = Objects.requireNonNull(untaken);
+        untaken = null;
+        return taken;
+    }
+
+    private long[] flatHistory() {
+        return history.stream()
+                .flatMapToLong(each -> LongStream.of(
+                        each.second, each.rounds.count(), each.rounds.totalMillis(), each.rounds.longestMillis()))
+                .toArray();
+    }
+}
