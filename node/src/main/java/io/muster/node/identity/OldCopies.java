@@ -1,5 +1,7 @@
 package io.muster.node.identity;
 
+import io.muster.placement.ClusterMap;
+import io.muster.placement.Member;
 import java.util.List;
 import java.util.Map;
 
@@ -7,9 +9,16 @@ import java.util.Map;
 public final class OldCopies {
     private OldCopies() {}
 
-    /** Whether the witness has seen the node's disk at a point that the node's folder has not reached. */
-    public static boolean isExposedBy(Map<Integer, byte[]> witness, int node, Map<Integer, byte[]> folder) {
+    /** Whether the witness has seen the node's disk, or knows that it started over, at a point that the node's folder has not reached. */
+    public static boolean isExposedBy(
+            Map<Integer, byte[]> witness, ClusterMap itsMap, int node, Map<Integer, byte[]> folder) {
         DiskHistory history = OwnEpoch.savedIn(folder);
+        Member member = itsMap.member(node);
+        if (member != null
+                && member.firstEpoch()
+                        > (history == null ? 0 : history.current().number())) {
+            return true;
+        }
         return PeerWatermarks.savedIn(witness).getOrDefault(node, List.of()).stream()
                 .anyMatch(seen -> history == null
                         || !history.covers(seen)

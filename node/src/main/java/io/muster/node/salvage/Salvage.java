@@ -133,7 +133,10 @@ public final class Salvage {
         for (SurveyedFolder folder : folders) {
             folders.stream()
                     .filter(witness -> OldCopies.isExposedBy(
-                            witness.records(), folder.seat().node(), folder.records()))
+                            witness.records(),
+                            witness.seat().map(),
+                            folder.seat().node(),
+                            folder.records()))
                     .findFirst()
                     .ifPresent(witness -> {
                         oldCopies.add(folder);
