@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * effect in order.
  */
 public final class History {
+    public final GiveBacks giveBacks = new GiveBacks(this);
+
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
     private long clock;
 

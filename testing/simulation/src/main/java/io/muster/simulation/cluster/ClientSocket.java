@@ -62,6 +62,7 @@ public final class ClientSocket implements Link {
     public boolean send(byte[] frame, boolean alone) {
         if (!closedAtClient) {
             world.witness(frame);
+            cluster.history().giveBacks.sent(client.toString(), frame);
             toNode.send(() -> {
                 if (nodeEnd != null) {
                     nodeEnd.receive(frame);

@@ -102,6 +102,7 @@ public final class RandomCalls implements Workload {
                     caller.kill();
                 } else { // What it is told of the calls under way, and of those that it goes on making, must be true.
                     cluster.world().count(caller, "caller closed");
+                    cluster.history().giveBacks.closing(caller.toString());
                     caller.muster().close();
                     caller.process().after(2 * SECOND, caller::kill);
                 }
