@@ -123,6 +123,7 @@ public final class TaskSet implements LiveObject {
         }
         change(arguments, call);
         if (done == count && schedule != null) {
+            call.roundEnded(call.now() - joinedAt);
             end(Results.NULL, call);
         }
         setTimer(call);

@@ -131,9 +131,9 @@ public record Waiting(List<Barrier> barriers, List<Tasks> tasks, List<Other> oth
                     status.number("count"),
                     status.number("done"),
                     status.number("unclaimed"),
-                    status.fields().get("lapsed") instanceof Long n ? n : 0,
-                    status.fields().get("failing") instanceof Long n ? n : 0,
-                    (status.fields().get("millis") instanceof Long n ? n : 0) + quietMillis,
+                    status.number("lapsed"),
+                    status.number("failing"),
+                    status.number("millis") + quietMillis,
                     (String) status.fields().get("aborted"),
                     status.maps("outstanding").stream()
                             .map(task -> Task.of(task, quietMillis))
