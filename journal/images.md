@@ -104,6 +104,9 @@ happen to a primary short of memory. Sending the snapshot's file would mend it, 
 the start. From reading only: a hung receiver holds one of the sender's two places for uploads, or both if it needs two groups. And bytes
 read ahead are not counted as state, so with two very large groups a node could come near the end of its memory.
 
+Since then senders are slowed so that an upload can finish, and bytes read ahead count with what images keep: see
+[throttle.md](throttle.md).
+
 ## What still pauses
 
 - A split visits every client and record, because floors are copied and records go by slot: 7-12 ms for 6,000 named
