@@ -92,15 +92,14 @@ flat: about 40% is in `Node.turn`, and about 40% of a run comes after the faults
 None of the five was a wrong answer. Each has a fix in the table above and a scripted test, because a seed tells another
 story once the code changes. Such a run takes seven minutes on 26 cores.
 
-## Seeds that still fail
+## Fifteen failures in 100,000, and three checks that were too kind
 
-At 1bc519f, seeds 9,000,000 to 9,099,999 were run, of which at least 99,900 finished in the time given. These failed. A seed tells
-another story once the code changes, so replay them on that commit.
+At 1bc519f, 15 of the seeds from 9,000,000 failed. Nine came from [starting over on one peer's word](identity.md#starting-over-takes-a-vote)
+and from `status` miscounting witnesses, and two from a client that knew only a drained founder. Four were the simulator's own: it waited for a
+refill before giving the nodes room for it, and its history lacked the put with which `close` gives an item back.
 
-| Seeds | Verdict | What is known |
+| The check was | It is now | What that found |
 |---|---|---|
-| 9001420, 9005145, 9008751, 9019784, 9069155, 9079454, 9086999 | Groups had no primary after the faults stopped | Not examined. |
-| 9031007, 9035660, 9053072, 9066923 | A replica stayed behind | Not examined. In the first three, two disks had been lost and `status` named no stuck group. |
-| 9038905, 9042014 | A client still waited on a healthy cluster | Both had joins, drains and copied or left-behind folders. In the first, a plain `get` was never answered. |
-| 9003134 | A cluster that was created again did not answer its first call with 1 | Two processes of one node gave way just before. Whether the call failed or had another value was not looked at. |
-| 9096871 | Not linearizable | A closing client's `take` got item 15, and the queue later held one item more than the model. That fits `close` giving the item back, which the history does not seem to record. It is not proved. |
+| Every node of a seed that is short of memory was restarted before progress was checked. | Each group must first have a primary, or lack only a copy of its state. Nodes are restarted only after a stall of 15 s. | Nothing so far. Demanding a primary outright was wrong: a child's backups may have no room for it. |
+| After two harmed disks, any stuck group passed. | Each stuck group must be on both disks, `trust-disk` is run wherever it is advised and true, and the advice that is left must be a salvage that gives every slot. | Advice that led nowhere, when half of four voters were lost. |
+| `--join` always named two live members. | It is written once. Founders have none. | Two ways for moved nodes never to meet. |

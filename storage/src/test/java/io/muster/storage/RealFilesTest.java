@@ -54,6 +54,24 @@ class RealFilesTest {
         FileDisk.removeMark(copy);
     }
 
+    @Test
+    void aFolderKeepsItsCreationTimeAndACopyHasAnother(@TempDir Path copy) throws Exception {
+        long created = createdAt(folder);
+        runAndWrite(folder);
+        Thread.sleep(20); // File times move in steps of a few milliseconds.
+        Files.copy(folder.resolve("lock"), copy.resolve("lock"));
+
+        assertThat(createdAt(folder)).isEqualTo(created);
+        assertThat(createdAt(copy)).isNotEqualTo(created);
+        FileDisk.removeMark(copy);
+    }
+
+    private static long createdAt(Path data) throws IOException {
+        try (var disk = new FileDisk(data)) {
+            return disk.createdAt();
+        }
+    }
+
     private static void runAndWrite(Path data) throws Exception {
         try (var run = new RealStore(data, SMALL)) {
             run.store.saveRecord(0, bytes("record"));

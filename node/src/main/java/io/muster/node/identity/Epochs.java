@@ -82,7 +82,10 @@ public final class Epochs implements Peers.Header {
         ownTicket = new OwnTicket(self.id(), store, own, contacts, replicas);
         verifier = new PeerVerifier(store, contents, clock, peers, contacts, replicas, heldTickets, upgrades, map);
         rejoin = new Rejoin(self.id(), clock, random, contacts, verifier, replicas, map);
-        verdicts = new Verdicts(self.id(), clock, own, new FolderOrigin(store, contents), contacts, replicas, map);
+        boolean hasRunBefore =
+                !own.history().past().isEmpty() || !upgrades.upgrade().own().isEmpty();
+        verdicts = new Verdicts(
+                self.id(), clock, hasRunBefore, new FolderOrigin(store, contents), contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
     }
 

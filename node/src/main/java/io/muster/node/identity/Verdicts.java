@@ -41,7 +41,7 @@ final class Verdicts {
     Verdicts(
             int self,
             NodeClock clock,
-            OwnEpoch own,
+            boolean hasRunBefore,
             FolderOrigin files,
             Contacts contacts,
             LocalReplicas replicas,
@@ -53,7 +53,7 @@ final class Verdicts {
         this.replicas = replicas;
         this.map = map;
         startedAt = clock.now();
-        listensUntil = own.history().past().isEmpty() ? startedAt : startedAt + LISTENING_MILLIS;
+        listensUntil = hasRunBefore ? startedAt + LISTENING_MILLIS : startedAt;
         publish();
     }
 

@@ -59,6 +59,17 @@ class SoleFounderStoriesTest extends Story {
     }
 
     @Test
+    void soIsACopyFromBeforeFoldersHadEpochs() {
+        MemoryDisk.Copy early = copyAndGrow();
+        a.cutPower();
+        a.drive().disk().restore(early);
+        a.upgrade();
+        a.start();
+
+        assertReturns(clientOnlyOf(a).call(ADD), 11);
+    }
+
+    @Test
     void suchASnapshotIsFoundOutLongAfterTheFounderHasLeft() {
         MemoryDisk.Copy early = copyAndGrow();
         cluster.operator().join();
