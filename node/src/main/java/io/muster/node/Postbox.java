@@ -90,6 +90,12 @@ final class Postbox implements Replies {
     }
 
     @Override
+    public void hurry() {
+        dispatchAll();
+        peers.flush();
+    }
+
+    @Override
     public void parked(int origin, long tag) {
         if (Envelopes.asksIfParked(tag)) {
             batchFor(origin).add(tag, PARKED);
@@ -146,8 +152,7 @@ final class Postbox implements Replies {
 
     private void flushIfManyGathered() {
         if (++gathered > REPLIES_PER_FLUSH && openOrigins.size() + sharedResults.relaysDue() <= FEW_RELAYS) {
-            dispatchAll();
-            peers.flush();
+            hurry();
         }
     }
 

@@ -53,6 +53,11 @@ public final class CallView {
             return new String(bytes(), offset, length, StandardCharsets.UTF_8);
         }
 
+        private void copy(Span other) {
+            offset = other.offset;
+            length = other.length;
+        }
+
         private void read(int count) {
             length = count;
             offset = in.skip(count);
@@ -69,6 +74,23 @@ public final class CallView {
 
     /** Parses all but the arguments, or throws {@link MalformedException}. */
     public CallView wrap(byte[] bytes, int offset, int length) {
+        readHeader(bytes, offset, length);
+return readNames();
+    }
+
+    /** Parses a call that is only a header, and has the operation of another in the same array. */
+    public CallView wrapLike(CallView other, int offset, int length) {
+
+        readHeader(other.bytes(), offset, length);
+        operationOffset = other.operationOffset;
+        type.copy(other.type);
+        name.copy(other.name);
+        method.copy(other.method);
+        in.wrap(bytes(), other.argumentsOffset(), other.argumentsLength());
+        return this;
+    }
+
+    private void readHeader(byte[] bytes, int offset, int length) {
         in.wrap(bytes, offset, length);
         flags = in.u8();
         kind = CallHeader.kindIn(flags);
@@ -84,7 +106,6 @@ public final class CallView {
                 || waitLimitMillis > MAX_WAIT_LIMIT_MILLIS) {
             throw new MalformedException("a number in the call's header is out of range");
         }
-        return readNames();
     }
 
     /** The same for an operation that has no header. Only its names and arguments mean anything. */
@@ -201,6 +222,11 @@ public final class CallView {
 
     public int nonce() {
         return nonce;
+    }
+
+    /** Only for a call of kind {@link CallHeader#POSITIONAL}: whether it is no read. */
+    public boolean isChange() {
+        return repeat == 0;
     }
 
     /** Only for a call of kind {@link CallHeader#POSITIONAL}. */

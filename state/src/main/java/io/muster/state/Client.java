@@ -11,7 +11,7 @@ import java.util.Comparator;
  * What a group knows of one caller. A step is kept as a client of its own, whose name includes the step key and whose
  * one call has number 0.
  */
-final class Client extends Records {
+abstract sealed class Client extends Item permits NumberedClient, PositionalClient {
     /** Made of replicated fields only, so that a restored replica forgets in the same order. */
     static final Comparator<Client> REVIEW_ORDER = (first, second) -> {
         if (first.reviewAt != second.reviewAt) {
@@ -20,15 +20,20 @@ final class Client extends Records {
         return first.key != second.key ? Long.compare(first.key, second.key) : Arrays.compare(first.name, second.name);
     };
 
-    /** How many pointers away the last of its data is. */
-    static final int DEPTH = 1;
-
     private static final byte[] CHECKPOINT_TYPE = Types.CHECKPOINT_TYPE.getBytes(UTF_8);
     private static final int KIND_BITS = 3;
     private static final int OVERHEAD_BYTES = 180;
     private static final int BYTES_PER_RECORD = 48;
 
     final long key;
+
+    /** Where its long results are. */
+    final ResultPool results;
+
+    /** How many records it has. */
+    int count;
+
+    long floor;
 
     /** Its parked calls, also those below the floor. */
     int waits;
@@ -43,8 +48,64 @@ final class Client extends Records {
     long reviewAt;
 
     Client(int kind, byte[] name, ResultPool results) {
-        super(name, results);
+        super(name);
+        this.results = results;
         key = key(kind, name, 0, name.length);
+    }
+
+    static Client of(int kind, byte[] name, ResultPool results) {
+        return kind == CallHeader.POSITIONAL
+                ? new PositionalClient(name, results)
+                : new NumberedClient(kind, name, results);
+    }
+
+    /** Whether a record may have this number. */
+    abstract boolean mayHold(long sequence);
+
+    /** Copies the record out, if there is one. */
+    abstract boolean findRecord(long sequence, CallRecord found);
+
+    /** Adds a record whose number it {@link #mayHold}, and which is new or takes the place of a vacated one. */
+    abstract void addRecord(CallRecord record);
+
+    abstract void replaceRecord(CallRecord record);
+
+    /** Frees the records whose numbers are below the new floor, if it is higher. */
+    abstract void raiseFloor(long newFloor);
+
+    /** The cells of all the records. */
+    abstract long[] copyRecords();
+
+    /** Removes all the records, and returns their cells, which still hold their shared results. */
+    abstract long[] takeRecords();
+
+    /** What it has set aside for records, which may be more than they need. */
+    abstract long allocatedBytes();
+
+    /** Loads the place where that record lies or will go, for {@link Prefetcher}. */
+    abstract long touchRecord(long sequence);
+
+    int recordCount() {
+        return count;
+    }
+
+    long floor() {
+        return floor;
+    }
+
+    /** Its part of the long results that it holds, each divided among its holders. It looks at every record. */
+    long resultBytes() {
+        long[] cells = copyRecords();
+        CallRecord record = new CallRecord();
+        long bytes = 0;
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            if (record.form == CallRecord.SHARED) {
+                SharedResult shared = results.get(record.value);
+                bytes += ResultPool.footprint(shared) / shared.holders;
+            }
+        }
+        return bytes;
     }
 
     /** The kind comes first, so that clients of different kinds never match. */
@@ -71,13 +132,12 @@ final class Client extends Records {
         return (int) (key >>> (Long.SIZE - 1 - KIND_BITS));
     }
 
-    @Override
     boolean isGenerated() {
         return kind() == CallHeader.GENERATED;
     }
 
     boolean isPositional() {
-        return kind() == CallHeader.POSITIONAL;
+        return this instanceof PositionalClient;
     }
 
     /** Whether its floor has passed the call. */
@@ -91,16 +151,14 @@ final class Client extends Records {
         takeFloor(call.floor());
     }
 
+    /** Frees what the client will never ask for again. */
     void takeFloor(long newFloor) {
-        if (isPositional() && newFloor > floor()) {
-            dropRecords(); // Their numbers are hashes, but all are of calls from before the checkpoint.
-        }
         raiseFloor(newFloor);
     }
 
     /** Only a change that has run counts, since a checkpoint may take the number of one that found no room. */
     void ran(CallView call) {
-        if (isPositional() && call.position().isChange()) {
+        if (isPositional() && call.isChange()) {
             stamp = Math.max(stamp, call.sequence() - (isCheckpoint(call) ? 1 : 0));
         }
     }
@@ -111,7 +169,7 @@ final class Client extends Records {
     }
 
     private static boolean isCheckpoint(CallView call) {
-        return call.position().isChange() && call.type().is(CHECKPOINT_TYPE);
+        return call.isChange() && call.type().is(CHECKPOINT_TYPE);
     }
 
     /** Whether a run has made a change in place of the checkpoint that gives this floor, or after it. */
@@ -124,15 +182,13 @@ final class Client extends Records {
         return !isGenerated() && floor() == 0 && recordCount() == 0;
     }
 
-    /** Loads what is this many pointers away, for {@link Prefetcher}. */
-    long touch(int depth) {
-        return depth == 0
-                ? floor() + touchedAt + waits
-                : name.length + (isPositional() ? touchNewestPage() : touchRecords());
+    /** Loads its fields, for {@link Prefetcher}. */
+    long touch() {
+        return floor + touchedAt + waits + weight;
     }
 
     Client copyWithoutCalls(ResultPool pool) {
-        Client copy = new Client(kind(), name, pool);
+        Client copy = of(kind(), name, pool);
         copy.raiseFloor(floor());
         copy.stamp = stamp;
         copy.touchedAt = touchedAt;
@@ -142,7 +198,7 @@ final class Client extends Records {
 
     @Override
     long bytes() {
-        return OVERHEAD_BYTES + name.length + Math.max((long) recordCount() * BYTES_PER_RECORD, newestPageBytes());
+        return OVERHEAD_BYTES + name.length + Math.max((long) recordCount() * BYTES_PER_RECORD, allocatedBytes());
     }
 
     @Override

@@ -65,7 +65,7 @@ final class Clients {
     }
 
     Client create(CallView call) {
-        Client client = new Client(call.kind(), nameOf(call), results);
+        Client client = Client.of(call.kind(), nameOf(call), results);
         if (client.isGenerated()) {
             client.reviewAt = reviewTime(clocks.forgetAfterMillis);
         }

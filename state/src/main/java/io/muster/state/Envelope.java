@@ -17,6 +17,7 @@ public final class Envelope {
     private long objectKey = NOT_YET;
     private long clientKey = NOT_YET;
     private long sequence = NOT_YET;
+    private boolean follows;
 
     public Envelope() {
         call = new CallView();
@@ -44,8 +45,26 @@ public final class Envelope {
         tag = newTag;
         fingerprint = newFingerprint;
         objectKey = clientKey = sequence = NOT_YET;
+        follows = false;
         call.wrap(bytes, offset, length);
         return this;
+    }
+
+    /** Parses a call that is only a header, and has the operation of the first of its cohort. */
+    public Envelope wrapLike(Envelope first, int newOrigin, long newTag, long newFingerprint, int offset, int length) {
+        origin = newOrigin;
+        tag = newTag;
+        fingerprint = newFingerprint;
+        objectKey = first.call.isSystem() ? NOT_YET : first.objectKey();
+        clientKey = sequence = NOT_YET;
+        follows = true;
+        call.wrapLike(first.call, offset, length);
+        return this;
+    }
+
+    /** Whether it has the operation of the call before it. */
+    public boolean follows() {
+        return follows;
     }
 
     public CallView call() {

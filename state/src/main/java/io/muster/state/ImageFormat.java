@@ -8,7 +8,7 @@ import io.muster.protocol.MalformedException;
  * and clients stand alone and come in any order; the entries that continue one follow it directly.
  */
 final class ImageFormat {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private static final int OLDEST_VERSION = 1;
 

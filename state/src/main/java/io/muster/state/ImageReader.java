@@ -63,8 +63,6 @@ final class ImageReader {
     /** The tag that began the item being read. */
     private int item = NO_ITEM;
 
-    private long lastSequence;
-
     ImageReader(Namespaces namespaces, Visitor visitor) {
         this.namespaces = namespaces;
         this.visitor = visitor;
@@ -160,15 +158,14 @@ final class ImageReader {
         int kind = in.upTo(CallHeader.LAST_KIND);
         byte[] name = in.blob();
         ClientNumbers numbers = new ClientNumbers(readNumber(in), readNumber(in), readNumber(in), readNumber(in));
-        lastSequence = numbers.floor - 1;
+
         visitor.client(generation, kind, name, numbers);
     }
 
     private void readRecord(ByteReader in) {
         requireItem(ImageFormat.CLIENT);
         record.sequence = readNumber(in);
-        require(record.sequence > lastSequence, "a client's records are out of order");
-        lastSequence = record.sequence;
+
         record.fingerprint = in.i64();
         record.slot = in.natural();
         requireOwned(record.slot);

@@ -24,6 +24,7 @@ final class ImageRestorer implements GroupState.Restorer, ImageReader.Visitor {
     private final List<SharedResult> results = new ArrayList<>();
     private final List<Unlinked> unlinked = new ArrayList<>();
     private final LongSet alarmNumbers = new LongOpenHashSet();
+    private final CallRecord earlier = new CallRecord();
     private Gate gate = new Gate();
     private long parkedRecords;
     private long endedBytes;
@@ -113,7 +114,7 @@ final class ImageRestorer implements GroupState.Restorer, ImageReader.Visitor {
     public void client(long generation, int kind, byte[] name, ImageReader.ClientNumbers numbers) {
         space = namespaces.restoreGeneration(generation);
         require(space.clients.find(kind, name) == null, "a client appears twice");
-        Client client = new Client(kind, name, space.clients.results);
+        Client client = Client.of(kind, name, space.clients.results);
         client.raiseFloor(numbers.floor());
         client.stamp = numbers.stamp();
         client.touchedAt = numbers.touchedAt();
@@ -132,6 +133,9 @@ final class ImageRestorer implements GroupState.Restorer, ImageReader.Visitor {
     @Override
     public void record(CallRecord record) {
         Client client = current(Client.class);
+        require(
+                client.mayHold(record.sequence) && !client.findRecord(record.sequence, earlier),
+                "a record's number is not its own");
         if (record.form == CallRecord.SHARED) {
             SharedResult result = results.get((int) record.value);
             require(client.results.mayHold(result), "two namespaces share a result");

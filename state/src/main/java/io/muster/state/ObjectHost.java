@@ -287,7 +287,9 @@ final class ObjectHost implements Invocation {
         Waiter waiter = waits == null ? null : waits.find(number);
         if (waiter != null) {
             space().room.remove(waiter);
-            release(waiter, withinLimit(wakeResult));
+            byte[] answer = withinLimit(wakeResult);
+            record(waiter, answer);
+            waiter.answer(answer, replies);
         }
     }
 
@@ -300,12 +302,17 @@ final class ObjectHost implements Invocation {
         }
         byte[] answer = withinLimit(wakeResult);
         List<Waiter> waiters = space().room.removeWaiters(waits);
+        // The log has decided, so the relays can be at work while the records are brought up to date.
+        waiters.forEach(waiter -> waiter.answer(answer, replies));
+        if (waiters.size() > RELEASED_TOGETHER) {
+            replies.hurry();
+        }
         for (int from = 0; from < waiters.size(); from += RELEASED_TOGETHER) {
             List<Waiter> some = waiters.subList(from, Math.min(from + RELEASED_TOGETHER, waiters.size()));
             prefetcher.fetchClientsOf(some);
             for (Waiter waiter : some) {
                 space().room.silence(waiter);
-                release(waiter, answer);
+                record(waiter, answer);
             }
         }
     }
@@ -391,13 +398,12 @@ final class ObjectHost implements Invocation {
         }
     }
 
-    private void release(Waiter waiter, byte[] answer) {
+    private void record(Waiter waiter, byte[] answer) {
         if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         } else {
             Staging.onAnswer(space(), images, waiter, answer);
         }
-        waiter.answer(answer, replies);
     }
 
     /** Done after the object's code has returned, so that a refused call sets no timer. */

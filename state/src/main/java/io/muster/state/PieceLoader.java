@@ -135,7 +135,7 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
         byte[] name = in.blob();
         Client client = clients.find(kind, name);
         if (client == null) {
-            client = new Client(kind, name, clients.results);
+            client = Client.of(kind, name, clients.results);
             clients.add(client);
         }
         namespaces.images.beforeChange(space.generation, client);
@@ -146,7 +146,7 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
             if (client.isPositional()) {
                 client.stamp = Math.max(client.stamp, ImageFormat.readNumber(in));
             }
-        } else if (number >= client.floor() && !client.findRecord(number, record)) {
+        } else if (client.mayHold(number) && !client.findRecord(number, record)) {
             record.sequence = number;
             record.fingerprint = in.i64();
             record.slot = Math.max(slot, start);

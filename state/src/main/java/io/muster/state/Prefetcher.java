@@ -33,10 +33,16 @@ final class Prefetcher {
         long sum = touch(space.clients.table, clientKeys) + touch(space.objects, objectKeys);
         @Nullable Item[] clients = guess(space.clients.table, clientKeys);
         @Nullable Item[] objects = guess(space.objects, objectKeys);
+        for (Item item : clients) {
+            sum += item instanceof Client client ? client.touch() : 0;
+        }
+        for (int i = 0; i < clients.length; i++) {
+            sum += clients[i] instanceof Client client
+                    ? client.name.length + client.touchRecord(calls[i].sequence())
+                    : 0;
+        }
         for (int depth = 0; depth <= OBJECT_DEPTH; depth++) {
-            for (int i = 0; depth <= Client.DEPTH && i < clients.length; i++) {
-                sum += clients[i] instanceof Client client ? client.touch(depth) : 0;
-            }
+
             for (Item item : objects) {
                 sum += item instanceof StoredObject object ? object.touch(depth) : 0;
             }
@@ -46,11 +52,13 @@ final class Prefetcher {
 
     void fetchClientsOf(List<Waiter> waiters) {
         long sum = 0;
-        for (int depth = 0; depth <= Client.DEPTH; depth++) {
-            for (int i = 0; i < waiters.size(); i++) {
-                Client client = waiters.get(i).client;
-                sum += client == null ? 0 : client.touch(depth);
-            }
+        for (int i = 0; i < waiters.size(); i++) {
+            Client client = waiters.get(i).client;
+            sum += client == null ? 0 : client.touch();
+        }
+        for (int i = 0; i < waiters.size(); i++) {
+            Waiter waiter = waiters.get(i);
+            sum += waiter.client == null ? 0 : waiter.client.touchRecord(waiter.sequence);
         }
         sink = sum;
     }

@@ -17,6 +17,9 @@ public interface Replies {
     /** A successful result that is one long. */
     void send(int origin, long tag, long value);
 
+    /** Many answers have been sent, which should not wait for the end of the turn. */
+    default void hurry() {}
+
     /** The call waits in its object, and its answer will follow. */
     default void parked(int origin, long tag) {}
 

@@ -14,6 +14,7 @@ final class SavedClient implements SavedItem {
 
     private boolean started;
     private int at;
+    private long headHash;
     private long digest;
     private long resultBytes;
 
@@ -42,7 +43,7 @@ final class SavedClient implements SavedItem {
         } else {
             started = true;
             out.raw(head);
-            digest = Hashes.of(head, 0, head.length);
+            digest = headHash = Hashes.of(head, 0, head.length);
         }
         return at < cells.length;
     }
@@ -64,12 +65,13 @@ final class SavedClient implements SavedItem {
         if (record.form != CallRecord.SHARED) {
             record.writeValue(out);
         }
-        digest = Hashes.chain(digest, Hashes.of(out.array(), from, out.size() - from));
+        long hash = Hashes.of(out.array(), from, out.size() - from);
         if (record.form == CallRecord.SHARED) {
             SharedResult result = results.remove();
             // By content, because its position depends on the order in which the image was written.
-            digest = Hashes.chain(digest, result.hash);
+            hash = Hashes.chain(hash, result.hash);
             image.writeResult(out, result);
         }
+        digest += Hashes.chain(headHash, hash); // A sum, since replicas may hold the records in different orders.
     }
 }

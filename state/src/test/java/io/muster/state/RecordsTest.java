@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordsTest {
     private final ResultPool results = new ResultPool();
-    private final Records records = new Client(CallHeader.NAMED, new byte[] {1}, results);
+    private final Client records = Client.of(CallHeader.NAMED, new byte[] {1}, results);
     private final CallRecord record = new CallRecord();
 
     @ParameterizedTest

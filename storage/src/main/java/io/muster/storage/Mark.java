@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How far a lineage's log has been synced. Nothing beyond it has been reported as durable. */
 record Mark(long lineage, Position synced) {
+    private static final int FORMAT = 2;
     private static final int CHECKSUM_AT = Integer.BYTES + 3 * Long.BYTES;
 
     /** Null unless the bytes are a whole mark in this format. */
@@ -16,12 +17,11 @@ record Mark(long lineage, Position synced) {
             return null;
         }
         var in = new ByteReader(bytes);
-        return in.i32() == Framing.VERSION ? new Mark(in.i64(), Position.decode(in)) : null;
+        return in.i32() == FORMAT ? new Mark(in.i64(), Position.decode(in)) : null;
     }
 
     byte[] encode() {
-        var out =
-                new ByteWriter(CHECKSUM_AT + Integer.BYTES).i32(Framing.VERSION).i64(lineage);
+        var out = new ByteWriter(CHECKSUM_AT + Integer.BYTES).i32(FORMAT).i64(lineage);
         synced.encode(out);
         return out.i32(Framing.checksum(out.array(), 0, CHECKSUM_AT)).toArray();
     }

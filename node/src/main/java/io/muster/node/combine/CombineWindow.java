@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Says how long calls wait for others to be combined with. The wait is in proportion to what passing them on would cost,
  * so it is nothing on a quiet node, and it ends as soon as calls stop meeting. Any thread may use it.
  */
-final class CombineWindow {
+final class CombineWindow implements Window {
     /**
      * A trip of small calls is mostly latency, which waiting does not save, so they count as costing no more than this.
      * A trip of large ones is mostly their bytes, however slow the network.
@@ -80,8 +80,8 @@ final class CombineWindow {
         return roundTripNanos;
     }
 
-    /** How much longer a call that began to wait then should do so, or 0. */
-    long nanosLeft(long openedAt, long nowNanos) {
+    @Override
+    public long nanosLeft(long openedAt, long nowNanos) {
         long bytes = heldBytes();
         long trip = Math.min(roundTripNanos, mostCostNanos.get());
         long age = nowNanos - openedAt;

@@ -1,13 +1,15 @@
 package io.muster.node.combine;
 
+import io.muster.node.relay.EnvelopeWriter;
 import io.muster.objects.Combiner;
 import io.muster.objects.Partial;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.state.CombinedMembers;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,10 @@ public final class HomeCombiner {
     /** So the log and the links are kept busy for a quarter of the time at most. */
     private static final double LONGEST_WAIT = 3;
 
-    private static final ByteReader NO_SENDERS = new ByteReader(new byte[0]);
+    /** Copies that may have run already are kept apart, so that they do not hold up new calls. */
+    private static final Object RETRIES = new Object();
+
+    public final Cohorts cohorts;
 
     private final Map<Target, OpenCall> open = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
@@ -31,6 +36,7 @@ public final class HomeCombiner {
 
     public HomeCombiner(LongSupplier nanoClock, long maxBytes) {
         this.nanoClock = nanoClock;
+        cohorts = new Cohorts(nanoClock);
         window = new CombineWindow(LONGEST_WAIT, maxBytes, nanoClock.getAsLong());
     }
 
@@ -43,24 +49,39 @@ public final class HomeCombiner {
         return combiner == null ? null : combiner.of(call);
     }
 
-    public Port newPort() {
-        return new Port();
+    /** The relay is woken when a cohort is complete. */
+    public Port newPort(Runnable wakeRelay) {
+        Port port = new Port();
+        cohorts.wakeWith(() -> {
+            if (port.holdsForCohort) {
+                wakeRelay.run();
+            }
+        });
+        return port;
     }
 
     /** One relay's side of it. The relay sends on the calls that it opened, and those that it found full. */
     public final class Port {
-        private final Deque<OpenCall> opened = new ArrayDeque<>();
+        private final SequencedMap<Window, Deque<OpenCall>> opened = new LinkedHashMap<>();
         private final Deque<OpenCall> full = new ArrayDeque<>();
+        private volatile boolean holdsForCohort;
 
-        /** Keeps none of the bytes. The member is the call's envelope, cut before its arguments. */
-        public OpenCall add(CallView call, int slot, Partial partial, ByteReader member) {
-            // Copies that may have run already are kept apart, so that they do not hold up new calls.
-            Target target = new Target(call, partial, call.isRetry() ? 1 : 0);
-            long now = nanoClock.getAsLong();
+        /**
+         * Keeps none of the bytes.
+         *
+         * @param member the call, cut before its arguments
+         * @param cohort the workers that its caller will wait for, if it has said so
+         */
+        public OpenCall add(
+                CallView call, int slot, Partial partial, EnvelopeWriter.Call member, @Nullable Cohort cohort) {
+            Window until = cohort == null || call.isRetry() || !cohort.holdsTotals() ? window : cohort;
+            Target target = new Target(call, partial, call.isRetry() ? RETRIES : until);
             OpenCall found = open.get(target);
             if (found != null) {
-                if (found.add(partial, NO_SENDERS, member, MAX_MEMBERS)) {
-                    window.callsMet(now);
+                if (found.absorb(partial, member, MAX_MEMBERS)) {
+                    if (until == window) {
+                        window.callsMet(nanos());
+                    }
                     return found;
                 }
                 if (found.seal()) {
@@ -68,9 +89,13 @@ public final class HomeCombiner {
                 }
             }
             // Another relay may do the same at this instant. Both calls are then sent on, and meet further along.
-            OpenCall made = new OpenCall(target, slot, partial, NO_SENDERS, member, window, now);
+            OpenCall made = new OpenCall(target, slot, partial, window, until == window, nanos());
+            made.addMember(member);
             open.put(target, made);
-            opened.add(made);
+            opened.computeIfAbsent(until, _ -> new ArrayDeque<>()).add(made);
+            if (until != window && !holdsForCohort) {
+                holdsForCohort = true;
+            }
             return made;
         }
 
@@ -83,23 +108,44 @@ public final class HomeCombiner {
             return window.isOverfull();
         }
 
-        /** Until {@link #nextDue} has something, or {@link Long#MAX_VALUE}. */
+        /** Until {@link #nextDue} has something, or {@link Long#MAX_VALUE}. It is sooner if the relay is woken. */
         public long nanosUntilDue() {
-            while (!opened.isEmpty() && opened.getFirst().isSealed()) {
-                opened.removeFirst();
+            return full.isEmpty() ? findDue() : 0;
+        }
+
+        /** Leaves the totals of a window that has ended first in line. */
+        private long findDue() {
+            if (opened.isEmpty()) {
+                return Long.MAX_VALUE;
             }
-            if (!full.isEmpty()) {
-                return 0;
+            long now = nanos();
+            long soonest = Long.MAX_VALUE;
+            for (var lines = opened.entrySet().iterator(); lines.hasNext(); ) {
+                var line = lines.next();
+                Deque<OpenCall> calls = line.getValue();
+                while (!calls.isEmpty() && calls.getFirst().isSealed()) {
+                    calls.removeFirst();
+                }
+                if (calls.isEmpty()) {
+                    lines.remove();
+                    continue;
+                }
+                soonest = Math.min(soonest, isOverfull() ? 0 : line.getKey().nanosLeft(calls.getFirst().openedAt, now));
+                if (soonest == 0) {
+                    opened.putFirst(line.getKey(), calls);
+                    return 0;
+                }
             }
-            return opened.isEmpty()
-                    ? Long.MAX_VALUE
-                    : window.nanosLeft(opened.getFirst().openedAt, nanoClock.getAsLong());
+            if (opened.isEmpty()) {
+                holdsForCohort = false;
+            }
+            return soonest;
         }
 
         /** A sealed call, which the relay must take. */
         public @Nullable OpenCall nextDue() {
             while (full.isEmpty() && nanosUntilDue() == 0) {
-                OpenCall oldest = opened.removeFirst();
+                OpenCall oldest = opened.firstEntry().getValue().removeFirst();
                 if (oldest.seal()) {
                     open.remove(oldest.target, oldest);
                     return oldest;

@@ -1,5 +1,6 @@
 package io.muster.node.combine;
 
+import io.muster.node.relay.EnvelopeWriter;
 import io.muster.objects.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -15,11 +16,17 @@ public final class OpenCall {
     /** Totals grow, as when calls of merge-all have different keys. This is room for the largest vector of longs. */
     private static final long FULL_BYTES = Limits.MAX_FRAME_BYTES + (1 << 20);
 
+    private static final int FIRST_MEMBERS_BYTES = 256;
+
     final Target target;
     final long openedAt;
 
     private final int slot;
     private final CombineWindow window;
+
+    /** Whether that window ends it, and does not only count its bytes. */
+    private final boolean timed;
+
     private @Nullable Contents contents;
     private long heldBytes;
     private long costNanos;
@@ -27,23 +34,16 @@ public final class OpenCall {
     private volatile boolean settled;
     private volatile boolean resent;
 
-    private record Contents(Partial total, ByteWriter senders, ByteWriter members) {}
+    private record Contents(Partial total, ByteWriter senders, EnvelopeWriter members) {}
 
-    /** The partial result and the readers are those of its first part. */
-    OpenCall(
-            Target target,
-            int slot,
-            Partial total,
-            ByteReader senders,
-            ByteReader members,
-            CombineWindow window,
-            long now) {
+    /** It has this partial result and no members, until {@link #addMember} or {@link #addParts} says whose it is. */
+    OpenCall(Target target, int slot, Partial total, CombineWindow window, boolean timed, long now) {
         this.target = target;
         this.slot = slot;
         this.window = window;
+        this.timed = timed;
         openedAt = now;
-        contents = new Contents(total, new ByteWriter(), new ByteWriter(2 * members.remaining()));
-        append(contents, senders, members);
+        contents = new Contents(total, new ByteWriter(0), new EnvelopeWriter(FIRST_MEMBERS_BYTES));
     }
 
     /** Whether its group has dealt with it, or its relay has given it up. Until then, members need not ask. */
@@ -71,17 +71,37 @@ public final class OpenCall {
         return sealed;
     }
 
-    /** Returns false, having changed nothing, if it is sealed or full, or the parts do not go together. */
-    synchronized boolean add(Partial part, ByteReader senders, ByteReader members, int maxMembers) {
-        if (contents == null
-                || sealed
-                || contents.total().members() + part.members() > maxMembers
-                || Math.max(contents.total().bytes(), part.bytes()) > FULL_BYTES
-                || !contents.total().absorb(part)) {
-            return false;
+    /** Takes a client's call. Returns false, having changed nothing, if it is sealed or full, or they do not go together. */
+    synchronized boolean absorb(Partial part, EnvelopeWriter.Call member, int maxMembers) {
+        boolean absorbed = absorb(part, maxMembers);
+        if (absorbed) {
+            addMember(member);
         }
-        append(contents, senders, members);
-        return true;
+        return absorbed;
+    }
+
+    /** The same for another combined call. */
+    synchronized boolean absorb(Partial part, CombinedView parts, int maxMembers) {
+        boolean absorbed = absorb(part, maxMembers);
+        if (absorbed) {
+            addParts(parts);
+        }
+        return absorbed;
+    }
+
+    synchronized void addMember(EnvelopeWriter.Call member) {
+        Contents to = Objects.requireNonNull(contents);
+        to.total().retain(); // The call lies in its relay's read buffer.
+        to.members().add(member);
+        reweigh(to);
+    }
+
+    synchronized void addParts(CombinedView parts) {
+        Contents to = Objects.requireNonNull(contents);
+        ByteReader senders = parts.senders();
+        to.senders().raw(senders.array(), senders.position(), senders.remaining());
+        to.members().addRun(parts.members());
+        reweigh(to);
     }
 
     /** True for one caller, who must then {@link #take} it. */
@@ -105,21 +125,25 @@ public final class OpenCall {
     public synchronized void take(ByteWriter out) {
         Contents taken = Objects.requireNonNull(contents);
         contents = null;
-        ByteWriter members = taken.members();
+        ByteWriter members = taken.members().bytes();
         CombinedView.begin(out, window.roundTripNanos() / 1000, taken.senders(), members.size())
                 .raw(members.array(), 0, members.size());
         taken.total().writeTo(out);
         window.hold(-heldBytes, -costNanos);
     }
 
-    private void append(Contents to, ByteReader senders, ByteReader members) {
-        if (!senders.hasMore()) {
-            to.total().retain(); // A client's own call lies in its relay's read buffer.
-        }
-        to.senders().raw(senders.array(), senders.position(), senders.remaining());
-        to.members().raw(members.array(), members.position(), members.remaining());
-        long bytes = to.total().bytes() + to.members().array().length;
-        long cost = CombineWindow.mostCostNanos(to.total().bytes());
+    private boolean absorb(Partial part, int maxMembers) {
+        return contents != null
+                && !sealed
+                && contents.total().members() + part.members() <= maxMembers
+                && Math.max(contents.total().bytes(), part.bytes()) <= FULL_BYTES
+                && contents.total().absorb(part);
+    }
+
+    private void reweigh(Contents now) {
+        long totalBytes = now.total().bytes();
+        long bytes = totalBytes + now.members().bytes().array().length;
+        long cost = timed ? CombineWindow.mostCostNanos(totalBytes) : 0;
         window.hold(bytes - heldBytes, cost - costNanos);
         costNanos = cost;
         heldBytes = bytes;

@@ -66,7 +66,7 @@ public final class Recombiner {
         int begun = Envelopes.beginCombined(out);
         oldest.take(out);
         Envelopes.end(out, begun);
-        return oldest.target.route();
+        return (Long) oldest.target.route;
     }
 
     private boolean add(long route, CombinedView combined) {
@@ -86,10 +86,11 @@ public final class Recombiner {
         window.observeRoundTrip(combined.roundTripMicros() * 1000L);
         window.callsMet(now);
         OpenCall found = open.get(target);
-        if (found != null && found.add(partial, combined.senders(), run, CombinedMembers.MAX)) {
+        if (found != null && found.absorb(partial, combined, CombinedMembers.MAX)) {
             return true;
         }
-        OpenCall made = new OpenCall(target, Slots.of(call), partial, combined.senders(), run, window, now);
+        OpenCall made = new OpenCall(target, Slots.of(call), partial, window, true, now);
+        made.addParts(combined);
         open.put(target, made);
         opened.add(made);
         return false;

@@ -12,22 +12,18 @@ final class Target {
     private final byte[] object;
 
     private final Object withinObject;
-    private final long route;
+    final Object route;
     private final int hash;
 
     /** Calls with different routes are kept apart, though they have the same effect. */
-    Target(CallView call, Partial partial, long route) {
+    Target(CallView call, Partial partial, Object route) {
         namespace = call.namespace();
         identityKind = call.kind();
         int end = call.name().offset() + call.name().length();
         object = Arrays.copyOfRange(call.bytes(), call.operationOffset(), end);
         withinObject = partial.target();
         this.route = route;
-        hash = 31 * (31 * Arrays.hashCode(object) + withinObject.hashCode()) + Long.hashCode(namespace ^ route);
-    }
-
-    long route() {
-        return route;
+        hash = 31 * (31 * Arrays.hashCode(object) + withinObject.hashCode()) + Long.hashCode(namespace);
     }
 
     @Override
@@ -35,7 +31,7 @@ final class Target {
         return other instanceof Target target
                 && namespace == target.namespace
                 && identityKind == target.identityKind
-                && route == target.route
+                && route.equals(target.route)
                 && Arrays.equals(object, target.object)
                 && withinObject.equals(target.withinObject);
     }

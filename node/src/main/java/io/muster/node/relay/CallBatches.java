@@ -2,7 +2,6 @@ package io.muster.node.relay;
 
 import io.muster.node.PathCounters;
 import io.muster.node.PathEvent;
-import io.muster.protocol.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,9 +17,9 @@ final class CallBatches {
     /** Calls this large travel alone, so that the node can keep them out of the way of small ones. */
     private static final int LARGE_CALL_BYTES = 128 << 10;
 
-    private final Int2ObjectMap<ByteWriter> open = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<EnvelopeWriter> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openKeys = new IntArrayList();
-    private final Deque<ByteWriter> spare = new ArrayDeque<>();
+    private final Deque<EnvelopeWriter> spare = new ArrayDeque<>();
     private List<CallSection> sections = new ArrayList<>();
     private final int origin;
     private final PathCounters counters;
@@ -43,25 +42,30 @@ final class CallBatches {
             sections.add(new CallSection(call.group, kind, call.bytes, call.offset, call.length));
             return;
         }
-        Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again);
+        Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.form == PendingCall.Form.MEMBER);
         if (call.length >= LARGE_CALL_BYTES) {
-            ByteWriter alone = new ByteWriter(call.length + 32);
-            Envelopes.write(alone, origin, call, call.length);
-            sections.add(new CallSection(call.group, kind, alone.array(), 0, alone.size()));
+            EnvelopeWriter alone = new EnvelopeWriter(Envelopes.HEADER_BYTES + call.length);
+            alone.addWhole(call.from(origin, call.length));
+            sections.add(new CallSection(
+                    call.group, kind, alone.bytes().array(), 0, alone.bytes().size()));
             return;
         }
         int key = call.group * KINDS + kind.code();
-        ByteWriter run = open.get(key);
+        EnvelopeWriter run = open.get(key);
         if (run == null) {
-            run = spare.isEmpty() ? new ByteWriter() : spare.pop();
+            run = spare.isEmpty() ? new EnvelopeWriter(0) : spare.pop();
             open.put(key, run);
             openKeys.add(key);
         }
         if (call.form == PendingCall.Form.MEMBER) {
             counters.count(PathEvent.MEMBERS_PROBED);
-            Envelopes.writeProbe(run, origin, call);
+            EnvelopeWriter member = new EnvelopeWriter(0);
+            member.addWhole(call.from(origin, call.length));
+            Envelopes.writeProbe(run.bytes(), origin, call.tag, member.bytes());
+        } else if (again) {
+            run.addWhole(call.from(origin, call.length));
         } else {
-            Envelopes.write(run, origin, call, call.length);
+            run.add(call.from(origin, call.length));
         }
     }
 
@@ -69,9 +73,9 @@ final class CallBatches {
     List<CallSection> take() {
         for (int i = 0; i < openKeys.size(); i++) {
             int key = openKeys.getInt(i);
-            ByteWriter run = open.remove(key);
-            int length = run.size();
-            sections.add(new CallSection(key / KINDS, Envelopes.Kind.ofCode(key % KINDS), run.take(), 0, length));
+            EnvelopeWriter run = open.remove(key);
+            byte[] bytes = run.take();
+            sections.add(new CallSection(key / KINDS, Envelopes.Kind.ofCode(key % KINDS), bytes, 0, bytes.length));
             spare.push(run);
         }
         openKeys.clear();

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.PathEvent;
+import io.muster.node.combine.Rendezvous;
 import io.muster.node.relay.PendingCall.Form;
 import io.muster.node.relay.PendingCalls.Share;
 import io.muster.protocol.ByteReader;
@@ -33,6 +34,7 @@ final class CallRunner {
     private final HandedBack handedBack;
     private final CallSender sender;
     private final RelayCombiner combiner;
+    private final RollCall rollCall;
     private final ByteReader reader = new ByteReader(new byte[0]);
     private final CallView view = new CallView();
     private CallMeter meter = CallMeter.NONE;
@@ -49,6 +51,7 @@ final class CallRunner {
         handedBack = relay.handedBack;
         sender = relay.sender;
         combiner = relay.combiner;
+        rollCall = relay.rollCall;
     }
 
     void meterWith(CallMeter newMeter) {
@@ -118,12 +121,14 @@ final class CallRunner {
         if (length >= LARGE_RESULT_BYTES && call.slot >= 0) {
             session.largeResultBytes = length;
             if (!session.hasRoomFor(length)) { // Asking again later costs no memory meanwhile.
-                call.deferred = true;
-                call.resendAt = home.nowMillis();
+                sender.putOffResult(call);
                 return;
             }
         }
         meter.ended(call.meterNote, status);
+        if (call.waitsWith != null && status == Status.OK) {
+            rollCall.onReleased(call, call.waitsWith, session);
+        }
         answered = true;
         smallAnswered |= call.share == Share.RESERVE
                 && !call.chained
@@ -177,6 +182,7 @@ final class CallRunner {
     private void begin(PendingCall call, Session session) {
         boolean isRetry = view.isRetry();
         call.isRead = view.isRead();
+        call.headerLength = view.operationOffset() - call.offset;
         call.mayHaveRun = view.kind() != CallHeader.GENERATED || isRetry;
         call.leaseHolder = Leases.holderOf(view);
         call.meterNote = meter.began(view);
@@ -186,11 +192,20 @@ final class CallRunner {
             return;
         }
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
+        boolean arrives = !call.isPart() && Rendezvous.isArrival(view);
+        if (!call.isPart()) {
+            call.heldFor = arrives ? rollCall.cohortOf(call, view, session) : rollCall.cohortAhead(call, session);
+        }
         if (combiner.combines(call, view, session)) {
             pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
         } else {
             call.keep();
             pending.charge(call, shareOfNext(call));
+        }
+        if (arrives) {
+            rollCall.onArrival(call, view, session);
+        } else if (call.heldFor != null && !call.isPart()) {
+            rollCall.countBack(call, session);
         }
         if (call.slot >= 0) {
             sender.start(call, isRetry);
@@ -221,10 +236,16 @@ final class CallRunner {
             }
             more = chain.nextRunsBesideAnother();
             chain.advance(reader);
+            if (index == first) {
+                chain.heldFor = rollCall.cohortAhead(chain, session);
+            }
             PendingCall part = pending.add(session, share);
             part.becomePart(chain, index);
             chain.partsLeft++;
             beginNext(part);
+        }
+        if (chain.heldFor != null) {
+            rollCall.countBack(chain, session);
         }
         chain.dropCurrent();
         pending.charge(chain, chain.share);

@@ -33,6 +33,9 @@ final class CallSender {
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
 
+    /** Nothing is sent again sooner than a scan after this, unless it was put off or is known to be lost. */
+    private static final long CALM_SCAN_MILLIS = SLOW_MILLIS / 2;
+
     /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain. */
     private static final int SCANNED_PER_MILLI = 500;
 
@@ -46,6 +49,11 @@ final class CallSender {
     private final LongSet renewedLeases = new LongOpenHashSet();
     private int[] groupIds;
     private long nextScanAt;
+    private long nextUrgentScanAt;
+
+    /** Whether a call is slow or has been put off. */
+    private boolean urgent;
+
     private long nextRenewalAt;
 
     CallSender(
@@ -72,7 +80,7 @@ final class CallSender {
         call.resendEveryMillis = FIRST_RESEND_MILLIS;
         if (call.share == Share.WAITING) {
             call.group = groupOf(call.slot);
-            call.deferred = true;
+            call.deferred = urgent = true;
             call.resendAt = 0;
         } else {
             send(call, mayHaveRecord && call.form == PendingCall.Form.WHOLE);
@@ -84,7 +92,13 @@ final class CallSender {
         long now = home.nowMillis();
         long pause = Math.clamp((now - call.receivedAt) / 2, 5, FIRST_RESEND_MILLIS / 2);
         call.resendAt = now + pause + random.nextLong(pause);
-        call.deferred = true;
+        call.deferred = urgent = true;
+    }
+
+    /** Its result is asked for again once its client has room. */
+    void putOffResult(PendingCall call) {
+        call.deferred = urgent = true;
+        call.resendAt = home.nowMillis();
     }
 
     void onParked(PendingCall call) {
@@ -104,10 +118,13 @@ final class CallSender {
     }
 
     void scanIfDue(long now) {
-        if (now >= nextScanAt) {
-            int underWay = pending.size() - pending.waitingCount();
-            nextScanAt = now + Math.max(Relay.TICK_MILLIS / 2, underWay / SCANNED_PER_MILLI);
+        if (now >= nextScanAt || (urgent && now >= nextUrgentScanAt)) {
+            long busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
+            nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
+            nextUrgentScanAt = now + Math.max(Relay.TICK_MILLIS / 2, busyMillis);
+            urgent = false;
             scan(now);
+            urgent |= waiting.isInMidSweep() || !handedBack.isEmpty();
         }
     }
 
@@ -172,6 +189,7 @@ final class CallSender {
             }
             if (call.slot >= 0 && (call.deferred || now - call.receivedAt >= SLOW_MILLIS)) {
                 slowGroups.add(call.group);
+urgent = true;
             }
             resendIfDue(call);
             if (now - call.receivedAt >= STALLED_MILLIS && (call.slot >= 0 || call.partsLeft > 0)) {
@@ -194,6 +212,7 @@ final class CallSender {
         // A wait has no result to fetch, and must not use up the turns of the calls that do.
         boolean mayHaveResult = call.deferred || call.share != Share.WAITING;
         boolean due = now >= call.resendAt && (!mayHaveResult || mayRefetch(session));
+        urgent |= call.deferred;
         if (!due && !renewsLease(call, now)) {
             return false;
         }

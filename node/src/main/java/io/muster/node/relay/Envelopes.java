@@ -4,6 +4,7 @@ import io.muster.node.combine.CombinedView;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LittleEndian;
+import io.muster.protocol.MalformedException;
 import io.muster.state.Envelope;
 import java.util.List;
 
@@ -11,12 +12,20 @@ import java.util.List;
  * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
  * (a 32-bit origin and a 64-bit tag), its 64-bit fingerprint and the call as the client sent it. Runs are joined by
  * concatenation. An envelope with no address holds a combined call, or in a log of version 1, a fold.
+ *
+ * <p>Calls that have the same operation and come one after another are a cohort. All but the first are only a header,
+ * and leave out the origin and the fingerprint too where those are as before. Flags in the length say so.
  */
 public final class Envelopes {
     private static final int RELAY_BITS = 8;
-    private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
     private static final int FOLD = -1;
     private static final int COMBINED = -2;
+
+    static final int SAME_OPERATION = 1 << 31;
+    static final int SAME_ORIGIN = 1 << 30;
+    static final int SAME_FINGERPRINT = 1 << 29;
+    private static final int LENGTH_MASK = SAME_FINGERPRINT - 1;
 
     public static final int MAX_RELAYS = 1 << RELAY_BITS;
 
@@ -26,6 +35,13 @@ public final class Envelopes {
     private long tag;
     private long fingerprint;
     private int callOffset;
+    private boolean follows;
+
+    // The latest whole call, which is parsed again when another turns out to follow it.
+    private final Envelope first = new Envelope();
+    private int firstOffset;
+    private int firstLength;
+    private boolean firstIsParsed;
 
     /** How the primary treats a run. */
     public enum Kind {
@@ -79,16 +95,11 @@ public final class Envelopes {
         return PendingCalls.asksIfParked(tag);
     }
 
-    /** Writes so much of the call. */
-    static void write(ByteWriter out, int origin, PendingCall call, int length) {
-        out.i32(length).i32(origin).i64(call.tag).i64(call.fingerprint).raw(call.bytes, call.offset, length);
-    }
-
-    /** Writes a member of a combined call as a probe, which asks for its record. */
-    static void writeProbe(ByteWriter out, int origin, PendingCall member) {
+    /** Writes a combined call with no total, which asks for the records of the members in this run. */
+    static void writeProbe(ByteWriter out, int origin, long tag, ByteWriter members) {
         int begun = beginCombined(out);
-        CombinedView.begin(out, 0, new ByteWriter().i32(origin).i64(member.tag), HEADER_BYTES + member.length);
-        write(out, origin, member, member.length);
+        CombinedView.begin(out, 0, new ByteWriter().i32(origin).i64(tag), members.size())
+                .raw(members.array(), 0, members.size());
         end(out, begun);
     }
 
@@ -118,6 +129,7 @@ public final class Envelopes {
 
     public Envelopes wrap(byte[] bytes, int offset, int length) {
         in.wrap(bytes, offset, length);
+        firstLength = -1;
         return this;
     }
 
@@ -129,6 +141,7 @@ public final class Envelopes {
     /** As {@link ByteReader#release}. */
     public void release() {
         in.release();
+        first.call().release();
     }
 
     /** Moves to the next call, if there is one. */
@@ -137,11 +150,20 @@ public final class Envelopes {
             return false;
         }
         start = in.position();
-        int length = in.i32();
-        origin = in.i32();
+        int head = in.i32();
+        follows = (head & SAME_OPERATION) != 0;
+        if (follows ? firstLength < 0 : head > LENGTH_MASK) {
+            throw new MalformedException("an envelope refers to a call before it, and there is none");
+        }
+        origin = (head & SAME_ORIGIN) == 0 ? in.i32() : origin;
         tag = in.i64();
-        fingerprint = in.i64();
-        callOffset = in.skip(length);
+        fingerprint = (head & SAME_FINGERPRINT) == 0 ? in.i64() : fingerprint;
+        callOffset = in.skip(head & LENGTH_MASK);
+        if (!follows) {
+            firstOffset = callOffset;
+            firstLength = isCombined() || isFold() ? -1 : callLength();
+            firstIsParsed = false;
+        }
         return true;
     }
 
@@ -179,7 +201,14 @@ public final class Envelopes {
     }
 
     public Envelope parseInto(Envelope envelope) {
-        return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength());
+        if (!follows) {
+            return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength());
+        }
+        if (!firstIsParsed) {
+            first.wrap(origin, tag, fingerprint, in.array(), firstOffset, firstLength);
+            firstIsParsed = true;
+        }
+        return envelope.wrapLike(first, origin, tag, fingerprint, callOffset, callLength());
     }
 
     public byte[] array() {

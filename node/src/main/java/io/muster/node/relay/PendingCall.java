@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.combine.Cohort;
 import io.muster.node.combine.OpenCall;
 import io.muster.objects.Footprint;
 import io.muster.protocol.ByteReader;
@@ -64,6 +65,18 @@ final class PendingCall {
     boolean partFailed;
     boolean chained;
 
+    /** The cohort that its total is held for. */
+    @Nullable
+    Cohort heldFor;
+
+    /** Whether its worker has been counted back into its last cohort. */
+    boolean countedBack;
+
+    /** For an arrival, the cohort that it will be released with. */
+    @Nullable
+    Cohort waitsWith;
+
+
     /** Whether the chain's later calls were dropped for lack of room, so that the client must send them again. */
     boolean cutShort;
 
@@ -71,6 +84,9 @@ final class PendingCall {
     int offset;
 
     int length;
+
+    /** Of that call's header. */
+    int headerLength;
 
     /** The replies to a chain's earlier calls, so that all go out in one write. */
     final ByteWriter heldReplies = new ByteWriter(0);
@@ -122,14 +138,15 @@ final class PendingCall {
     void becomePart(PendingCall chain, int index) {
         receive(chain.requestId, false, chain.bytes, chain.offset, chain.length, false);
         partIndex = index;
+        heldFor = chain.heldFor;
         chainTag = chain.tag;
-        chainHoldsMuch = chain.end - chain.offset - chain.length >= SMALL_BYTES && !chain.lastRanBesideNext();
+        chainHoldsMuch = chain.end - chain.offset - chain.length >= SMALL_BYTES && !chain.runsBesideNext();
     }
 
-    void becomeMember(OpenCall of, int headerLength) {
+    void becomeMember(OpenCall of, int lengthWithoutArguments) {
         form = Form.MEMBER;
         combined = of;
-        keepOnly(headerLength);
+        keepOnly(lengthWithoutArguments);
     }
 
     void becomeCombined(OpenCall call, ByteWriter envelope) {
@@ -147,6 +164,12 @@ final class PendingCall {
         slot = group = -1;
         receivedAt = now;
         partsLeft = 1;
+    }
+
+    /** So much of the call that is under way, with its return address. */
+    EnvelopeWriter.Call from(int origin, int keptLength) {
+        return new EnvelopeWriter.Call(
+                origin, tag, fingerprint, bytes, offset, offset + headerLength, offset + keptLength);
     }
 
     boolean isPart() {
@@ -201,6 +224,11 @@ final class PendingCall {
         return isPart() ? chainHoldsMuch : end - offset - length >= SMALL_BYTES;
     }
 
+    /** Points the reader at the calls after the one that is under way. */
+    void wrapRest(ByteReader in) {
+        in.wrap(bytes, offset + length, end - offset - length);
+    }
+
     int nextLength() {
         return LittleEndian.getInt(bytes, offset + length) & ~Frames.BESIDE_NEXT;
     }
@@ -209,13 +237,13 @@ final class PendingCall {
         return (LittleEndian.getInt(bytes, offset + length) & Frames.BESIDE_NEXT) != 0;
     }
 
-    private boolean lastRanBesideNext() {
-        return (LittleEndian.getInt(bytes, offset - Integer.BYTES) & Frames.BESIDE_NEXT) != 0;
+    boolean runsBesideNext() {
+        return chained && (LittleEndian.getInt(bytes, offset - Integer.BYTES) & Frames.BESIDE_NEXT) != 0;
     }
 
     /** Moves to the first call, or the next one of a chain. */
     void advance(ByteReader in) {
-        in.wrap(bytes, offset + length, end - offset - length);
+        wrapRest(in);
         form = Form.WHOLE;
         resent = false;
         length = chained ? in.i32() & ~Frames.BESIDE_NEXT : in.remaining();
@@ -276,6 +304,7 @@ final class PendingCall {
         }
         form = Form.WHOLE;
         combined = null;
+        heldFor = null;
         partIndex = -1;
         partsLeft = nextPart = 0;
         partFailed = cutShort = false;

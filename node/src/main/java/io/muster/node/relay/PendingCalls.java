@@ -27,6 +27,7 @@ final class PendingCalls {
 
     private final BitSet waiting = new BitSet();
     private final RelayBudget budget;
+    private final Consumer<PendingCall> onRemoved;
     private long serial;
     private long reserveBytes;
     private long commonBytes;
@@ -40,7 +41,8 @@ final class PendingCalls {
         WAITING
     }
 
-    PendingCalls(RelayBudget budget, RandomGenerator random) {
+    PendingCalls(RelayBudget budget, RandomGenerator random, Consumer<PendingCall> onRemoved) {
+        this.onRemoved = onRemoved;
         this.budget = budget;
         budget.addRelay();
         serial = random.nextLong();
@@ -152,6 +154,7 @@ final class PendingCalls {
         } else {
             underWay.clear(place);
         }
+        onRemoved.accept(call);
         call.release();
         free.add(place);
         if (place >= REUSED_PLACES) {

@@ -30,6 +30,7 @@ public final class Relay {
     final Sessions sessions = new Sessions();
     final Writes writes = new Writes();
     final BulkWrites bulkWrites = new BulkWrites();
+    final RollCall rollCall;
     final PendingCalls pending;
     final HandedBack handedBack;
     final Intake intake;
@@ -58,11 +59,12 @@ public final class Relay {
         this.budget = budget;
         this.counters = counters;
         origin = Envelopes.origin(home.node(), index);
-        pending = new PendingCalls(budget, random);
+        rollCall = new RollCall(homeCombiner.cohorts);
+        pending = new PendingCalls(budget, random, rollCall::onRemoved);
         intake = new Intake(this, pending, budget, thread);
         handedBack = new HandedBack(budget);
         sender = new CallSender(home, origin, groupIds, pending, budget, handedBack, counters, random);
-        combiner = new RelayCombiner(this, homeCombiner.newPort());
+        combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, desks, thread);
         runner = new CallRunner(this, new Admission(home, staleStampMillis));
         replies = new ReplyQueue(runner::onReply);
@@ -189,6 +191,7 @@ public final class Relay {
 
     void forget(Session session) {
         sessions.remove(session);
+        rollCall.vacate(session);
         intake.forget(session);
         handedBack.forget(session);
     }

@@ -6,7 +6,6 @@ import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
 import io.muster.node.relay.PendingCalls.Share;
 import io.muster.objects.Partial;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import java.util.ArrayDeque;
@@ -25,8 +24,7 @@ final class RelayCombiner {
     private final Relay relay;
     private final HomeCombiner.Port port;
     private final Session session;
-    private final ByteWriter member = new ByteWriter();
-    private final ByteReader memberReader = new ByteReader(member.array());
+
     private final Deque<Sent> sent = new ArrayDeque<>();
     private long bytesInWindow;
 
@@ -50,11 +48,8 @@ final class RelayCombiner {
             return false;
         }
         relay.counters.count(PathEvent.CALLS_COMBINED);
-        int headerLength = view.argumentsOffset() - call.offset;
-        member.clear();
-        Envelopes.write(member, relay.origin, call, headerLength);
-        OpenCall joined = port.add(view, call.slot, partial, memberReader.wrap(member.array(), 0, member.size()));
-        call.becomeMember(joined, headerLength);
+        int kept = view.argumentsOffset() - call.offset;
+        call.becomeMember(port.add(view, call.slot, partial, call.from(relay.origin, kept), call.heldFor), kept);
         return true;
     }
 

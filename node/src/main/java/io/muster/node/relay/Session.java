@@ -34,6 +34,7 @@ public final class Session {
 
     final int number;
     final CombiningRecord combining = new CombiningRecord();
+    final RollCall.Places places = new RollCall.Places();
 
     private final Relay relay;
     private final Connection connection;

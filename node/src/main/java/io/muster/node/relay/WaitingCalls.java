@@ -79,6 +79,10 @@ final class WaitingCalls {
         slowGroups.addAll(groupsOfThisSweep);
     }
 
+    boolean isInMidSweep() {
+        return nextPlace > 0;
+    }
+
     /** Starts again from the first call, since some have just become due. */
     void rewind() {
         nextPlace = 0;

@@ -2,6 +2,8 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.relay.EnvelopeWriter;
+import io.muster.node.relay.Envelopes;
 import io.muster.objects.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -27,7 +29,7 @@ class HomeCombinerTest {
 
     @Test
     void callsWithDifferentKeysNeverAddUpToMoreThanALinkCarries() {
-        HomeCombiner.Port port = combiner.newPort();
+        HomeCombiner.Port port = combiner.newPort(() -> {});
         double[] vector = IntStream.range(0, 1 << 17).mapToDouble(Math::sqrt).toArray();
         for (int worker = 0; worker < 60; worker++) {
             add(port, worker, call("merge-all", Map.of("key " + worker, vector)));
@@ -47,7 +49,7 @@ class HomeCombinerTest {
         List<CompletableFuture<Void>> threads = IntStream.range(0, relays)
                 .mapToObj(relay -> CompletableFuture.runAsync(
                         () -> {
-                            HomeCombiner.Port port = combiner.newPort();
+                            HomeCombiner.Port port = combiner.newPort(() -> {});
                             CallView call = call("merge", "k", new double[64]);
                             for (int i = 0; i < each; i++) {
                                 add(port, relay * each + i, call);
@@ -68,17 +70,14 @@ class HomeCombinerTest {
             CombinedView view = CombinedView.read(new ByteReader(bytes.toArray()));
             ByteReader total = view.total();
             Partial partial = Combiners.of(like).read(total.array(), total.position(), total.remaining());
-            assertThat(partial.members()).isEqualTo(view.members().remaining() / Integer.BYTES);
+            assertThat(partial.members()).isEqualTo(tagsOf(bytes).size());
         }
     }
 
-    /** A number stands in for each member's envelope. */
-    private static void add(HomeCombiner.Port port, int member, CallView call) {
-        port.add(
-                call,
-                0,
-                HomeCombiner.partialOf(call),
-                new ByteReader(new ByteWriter().i32(member).toArray()));
+    private static void add(HomeCombiner.Port port, int tag, CallView call) {
+        var member =
+                new EnvelopeWriter.Call(0, tag, 0, call.bytes(), 0, call.operationOffset(), call.argumentsOffset());
+        port.add(call, 0, HomeCombiner.partialOf(call), member, null);
     }
 
     private void sendDue(HomeCombiner.Port port) {
@@ -90,15 +89,17 @@ class HomeCombinerTest {
     }
 
     private List<Integer> membersSent() {
-        List<Integer> members = new ArrayList<>();
-        for (ByteWriter bytes : sent) {
-            for (ByteReader in = CombinedView.read(new ByteReader(bytes.array(), 0, bytes.size()))
-                            .members();
-                    in.hasMore(); ) {
-                members.add(in.i32());
-            }
+        return sent.stream().flatMap(bytes -> tagsOf(bytes).stream()).toList();
+    }
+
+    private static List<Integer> tagsOf(ByteWriter combined) {
+        List<Integer> tags = new ArrayList<>();
+        ByteReader run = CombinedView.read(new ByteReader(combined.array(), 0, combined.size()))
+                .members();
+        for (Envelopes members = new Envelopes().wrap(run); members.next(); ) {
+            tags.add((int) members.tag());
         }
-        return members;
+        return tags;
     }
 
     private static CallView call(String method, Object... arguments) {

@@ -8,16 +8,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One client's records from its floor up, in sequence order. They lie in pages of longs, which keep the cost of a call
- * small however many are kept and in whatever order they come. Nearly every client has only its newest page, and
- * {@link Client} extends this rather than holding it, so that the page is a single pointer away.
+ * A client whose calls have rising numbers. Its records lie in that order in pages of longs, which keep the cost of a
+ * call small however many are kept and in whatever order they come. Nearly every client has only its newest page.
  */
-abstract class Records extends Item {
+final class NumberedClient extends Client {
     private static final int PAGE_CELLS = 128 * CELLS;
-    private static final int CELLS_PER_CACHE_LINE = 8;
-
-    /** Where its long results are. */
-    final ResultPool results;
 
     private long[] newest = new long[CELLS];
 
@@ -30,49 +25,31 @@ abstract class Records extends Item {
     /** The cells at the start of the oldest page that the floor has passed. */
     private int dropped;
 
-    private int count;
-    private long floor;
-
     /** No record has a higher number, so a call that comes in order needs no search. */
     private long highest = -1;
 
-    Records(byte[] name, ResultPool results) {
-        super(name);
-        this.results = results;
-    }
-
-    /** Such a client frees its records all the time, and needs their page again at once. */
-    abstract boolean isGenerated();
-
-    final int recordCount() {
-        return count;
+    NumberedClient(int kind, byte[] name, ResultPool results) {
+        super(kind, name, results);
     }
 
     /** The newest page may be larger than its records need. */
-    final long newestPageBytes() {
+    @Override
+    long allocatedBytes() {
         return (long) Long.BYTES * newest.length;
     }
 
-    final long floor() {
-        return floor;
+    @Override
+    boolean mayHold(long sequence) {
+        return sequence >= floor;
     }
 
-    /** Loads the place where the next record goes. */
-    final long touchRecords() {
+    @Override
+    long touchRecord(long sequence) {
         return newest[Math.max(end, CELLS) - 1];
     }
 
-    /** Loads the whole newest page, for numbers that come in no order and so are searched for and inserted anywhere. */
-    final long touchNewestPage() {
-        long sum = 0;
-        for (int at = 0; at < end; at += CELLS_PER_CACHE_LINE) {
-            sum += newest[at];
-        }
-        return sum;
-    }
-
-    /** Copies the record out, if there is one. */
-    final boolean findRecord(long sequence, CallRecord found) {
+    @Override
+    boolean findRecord(long sequence, CallRecord found) {
         if (sequence > highest || sequence < floor) {
             return false;
         }
@@ -84,13 +61,14 @@ abstract class Records extends Item {
         return at >= 0;
     }
 
-    final void replaceRecord(CallRecord record) {
+    @Override
+    void replaceRecord(CallRecord record) {
         long[] page = page(pageIndexOf(record.sequence));
         record.writeTo(page, search(page, record.sequence));
     }
 
-    /** Adds a record whose number is not below the floor, and is new or that of a vacated record. */
-    final void addRecord(CallRecord record) {
+    @Override
+    void addRecord(CallRecord record) {
         if (record.sequence > highest) {
             highest = record.sequence;
             if (end == newest.length) {
@@ -107,8 +85,8 @@ abstract class Records extends Item {
         count++;
     }
 
-    /** Frees the records below the new floor, if it is higher. */
-    final void raiseFloor(long newFloor) {
+    @Override
+    void raiseFloor(long newFloor) {
         if (newFloor <= floor) {
             return;
         }
@@ -128,27 +106,15 @@ abstract class Records extends Item {
         }
         if (dropFrom(newest)) {
             dropped = end = 0;
+            // A generated client frees its records all the time, and needs their page again at once.
             if (!isGenerated() && newest.length > CELLS) {
                 newest = new long[CELLS];
             }
         }
     }
 
-    /** Frees every record, and keeps the newest page for those to come. */
-    final void dropRecords() {
-        for (int index = 0, from = dropped; count > 0; index++, from = 0) {
-            long[] page = page(index);
-            for (int at = from; at < endOf(page); at += CELLS, count--) {
-                CallRecord.releaseResult(page, at, results);
-            }
-        }
-        older = null;
-        dropped = end = 0;
-        highest = -1;
-    }
-
-    /** The cells of all the records. */
-    final long[] copyRecords() {
+    @Override
+    long[] copyRecords() {
         long[] cells = new long[count * CELLS];
         for (int index = 0, from = dropped, at = 0; at < cells.length; index++, from = 0) {
             long[] page = page(index);
@@ -159,23 +125,8 @@ abstract class Records extends Item {
         return cells;
     }
 
-    /** Its part of the long results that it holds, each divided among its holders. It looks at every record. */
-    final long resultBytes() {
-        long[] cells = copyRecords();
-        CallRecord record = new CallRecord();
-        long bytes = 0;
-        for (int at = 0; at < cells.length; at += CELLS) {
-            record.readFrom(cells, at);
-            if (record.form == CallRecord.SHARED) {
-                SharedResult shared = results.get(record.value);
-                bytes += ResultPool.footprint(shared) / shared.holders;
-            }
-        }
-        return bytes;
-    }
-
-    /** Removes all the records, and returns their cells, which still hold their shared results. */
-    final long[] takeRecords() {
+    @Override
+    long[] takeRecords() {
         long[] cells = copyRecords();
         newest = new long[CELLS];
         older = null;

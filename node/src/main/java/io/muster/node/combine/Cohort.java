@@ -1,0 +1,89 @@
+package io.muster.node.combine;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The workers of one node that waited for the same opening of a barrier or an allreduce. Once released, they go on to their
+ * next wait, which none will leave before the last has come. So the totals that they make on the way lose nothing by
+ * staying open until then. Any thread may use it.
+ */
+public final class Cohort implements Window {
+    /** No call is held for longer, however steadily the workers come. */
+    static final long MOST_HELD_NANOS = 1_500_000_000;
+
+    /** The others are given up on when none has come for this part of a round. */
+    private static final int PATIENCE_PARTS = 16;
+
+    private static final long LEAST_PATIENCE_NANOS = 2_000_000;
+    private static final long MOST_PATIENCE_NANOS = 250_000_000;
+    private static final int MOST_MISSES = 8;
+
+    private final AtomicInteger away = new AtomicInteger();
+    private final long previousReleaseAt;
+    private volatile boolean released;
+    private volatile long releasedAt;
+    private volatile long lastReturnAt;
+
+    /** Totals that were opened until then are due. */
+    private volatile long dueThrough;
+
+    private volatile int misses;
+
+    Cohort(long previousReleaseAt) {
+        this.previousReleaseAt = previousReleaseAt;
+        dueThrough = previousReleaseAt - 1;
+    }
+
+    void join() {
+        away.incrementAndGet();
+    }
+
+    boolean isReleased() {
+        return released;
+    }
+
+    void release(long now) {
+        releasedAt = lastReturnAt = now;
+        released = true;
+    }
+
+    long releasedAt() {
+        return releasedAt;
+    }
+
+    /** So many members have come to their next wait, or never will. Returns whether they were the last. */
+    boolean countBack(int members, long now) {
+        lastReturnAt = now;
+        return away.addAndGet(-members) == 0;
+    }
+
+    /** False once it has been given up on too often. */
+    boolean holdsTotals() {
+        return misses < MOST_MISSES;
+    }
+
+    /**
+     * The missing may be dead, or be waiting for what is held. Each miss halves the patience, so that all of them together
+     * cost such a program an eighth of a round.
+     */
+    @Override
+    public long nanosLeft(long openedAt, long now) {
+        if (away.get() == 0 || openedAt - dueThrough <= 0) {
+            return 0;
+        }
+        long round = Math.max(releasedAt - previousReleaseAt, now - releasedAt);
+        long patience = Math.clamp(round / PATIENCE_PARTS, LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS) >> misses;
+        long left = patience - (now - Math.max(lastReturnAt, openedAt));
+        if (left <= 0) {
+            miss(openedAt, now);
+        }
+        return Math.max(0, Math.min(left, MOST_HELD_NANOS - (now - openedAt)));
+    }
+
+    private synchronized void miss(long openedAt, long now) {
+        if (openedAt - dueThrough > 0) {
+            dueThrough = now;
+            misses = Math.min(misses + 1, MOST_MISSES);
+        }
+    }
+}

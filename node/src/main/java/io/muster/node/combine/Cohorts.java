@@ -1,0 +1,52 @@
+package io.muster.node.combine;
+
+import io.muster.protocol.CallView;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sorts the workers of a node's relays into cohorts as they arrive. It decides only when totals are sent. Any thread may use it. */
+public final class Cohorts {
+    /** Barriers whose hashes collide share a cohort, which costs them a miss. */
+    private static final int PLACES = 1024;
+
+    private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
+    private final List<Runnable> relays = new CopyOnWriteArrayList<>();
+    private final LongSupplier nanoClock;
+
+    Cohorts(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    void wakeWith(Runnable wakeRelay) {
+        relays.add(wakeRelay);
+    }
+
+    /** The caller must later {@link #countBack} the worker, once. Its last cohort tells how long a round takes. */
+    public Cohort join(CallView arrival, int slot, @Nullable Cohort last) {
+        int place = (slot + Long.hashCode(arrival.namespace())) & (PLACES - 1);
+        Cohort cohort = gathering.get(place);
+        if (cohort == null || cohort.isReleased()) {
+            Cohort next = new Cohort(last == null ? nanoClock.getAsLong() : last.releasedAt());
+            Cohort rival = gathering.compareAndExchange(place, cohort, next);
+            cohort = rival == cohort || rival == null ? next : rival;
+        }
+        cohort.join();
+        return cohort;
+    }
+
+    public void onReleased(Cohort cohort) {
+        if (!cohort.isReleased()) {
+            cohort.release(nanoClock.getAsLong());
+        }
+    }
+
+    /** So many of its members have come to their next wait, or never will. */
+    public void countBack(Cohort cohort, int members) {
+        if (cohort.countBack(members, nanoClock.getAsLong()) && cohort.isReleased()) {
+            relays.forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package io.muster.node.relay;
+
+import io.muster.node.combine.Cohort;
+import io.muster.node.combine.Cohorts;
+import io.muster.node.combine.HomeCombiner;
+import io.muster.node.combine.Rendezvous;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Frames;
+import io.muster.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one relay's workers from the wait that released them to their next, and counts them back into their
+ * {@link Cohort}. Only a call that is an arrival, or has one behind it in its chain, is ever held for a cohort.
+ */
+final class RollCall {
+    /** So that a long chain is not read once for each of its calls. */
+    private static final int MOST_CALLS_AHEAD = 8;
+
+    private final Cohorts cohorts;
+    private final ByteReader rest = new ByteReader(new byte[0]);
+    private final CallView ahead = new CallView();
+
+    /** A connection's places in the cohort that it was last released from. It has one for each worker that shares it. */
+    static final class Places {
+        private @Nullable Cohort cohort;
+        private int count;
+    }
+
+    RollCall(Cohorts cohorts) {
+        this.cohorts = cohorts;
+    }
+
+    /** The cohort to hold the totals of the chain's next step for, if it is the last step with totals before an arrival. */
+    @Nullable
+    Cohort cohortAhead(PendingCall chain, Session session) {
+        return chain.hasNext() && session.places.count > 0 && !chain.countedBack && leadsToArrival(chain)
+                ? session.places.cohort
+                : null;
+    }
+
+    /** The same for a call that is itself an arrival. */
+    @Nullable
+    Cohort cohortOf(PendingCall call, CallView arrival, Session session) {
+        return session.places.count > 0 && !call.countedBack && Rendezvous.isPatient(arrival)
+                ? session.places.cohort
+                : null;
+    }
+
+    /** The worker has added all that it will before it waits. */
+    void countBack(PendingCall call, Session session) {
+        Places places = session.places;
+        if (!call.countedBack && places.cohort != null && places.count > 0) {
+            places.count--;
+            cohorts.countBack(places.cohort, 1);
+        }
+        call.countedBack = true;
+    }
+
+    void onArrival(PendingCall call, CallView arrival, Session session) {
+        countBack(call, session);
+        call.waitsWith = cohorts.join(arrival, call.slot, session.places.cohort);
+    }
+
+    void onReleased(PendingCall call, Cohort cohort, Session session) {
+        call.waitsWith = null;
+        call.countedBack = false;
+        cohorts.onReleased(cohort);
+        if (session.places.cohort != cohort) {
+            vacate(session);
+            session.places.cohort = cohort;
+        }
+        session.places.count++;
+        if (session.isClosed()) {
+            vacate(session);
+        }
+    }
+
+    /** The call has ended, perhaps in a wait that released nobody. */
+    void onRemoved(PendingCall call) {
+        if (call.waitsWith != null) {
+            cohorts.countBack(call.waitsWith, 1);
+            call.waitsWith = null;
+        }
+        call.countedBack = false;
+    }
+
+    void vacate(Session session) {
+        Places places = session.places;
+        if (places.cohort != null && places.count > 0) {
+            cohorts.countBack(places.cohort, places.count);
+            places.count = 0;
+        }
+    }
+
+    private boolean leadsToArrival(PendingCall chain) {
+        chain.wrapRest(rest);
+        try {
+            for (boolean beside = chain.runsBesideNext(); beside; ) {
+                int length = rest.i32();
+                rest.skip(length & ~Frames.BESIDE_NEXT);
+                beside = (length & Frames.BESIDE_NEXT) != 0;
+            }
+            for (int looked = 0; looked < MOST_CALLS_AHEAD && rest.hasMore(); looked++) {
+                int length = rest.i32() & ~Frames.BESIDE_NEXT;
+                ahead.wrap(rest.array(), rest.skip(length), length);
+                if (ahead.argumentsLength() >= HomeCombiner.LEAST_ARGUMENT_BYTES) {
+                    return false;
+                }
+                if (Rendezvous.isArrival(ahead)) {
+                    return Rendezvous.isPatient(ahead);
+                }
+            }
+            return false;
+        } catch (MalformedException _) {
+            return false; // It is refused when its turn comes.
+        } finally {
+            rest.release();
+            ahead.release();
+        }
+    }
+}
