@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
 import io.muster.node.combine.Recombiner;
+import io.muster.node.relay.EnvelopeWriter;
 import io.muster.node.relay.Envelopes;
 import io.muster.objects.BuiltInTypes;
-import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -113,12 +113,18 @@ class CombinedRunsTest {
 
     private byte[] atHome(List<byte[]> members) {
         AtomicLong nanos = new AtomicLong();
-        HomeCombiner.Port port = new HomeCombiner(nanos::get, Long.MAX_VALUE).newPort();
+        HomeCombiner.Port port = new HomeCombiner(nanos::get, Long.MAX_VALUE).newPort(() -> {});
         for (byte[] call : members) {
             CallView view = new CallView().wrap(call, 0, call.length);
-            byte[] member =
-                    envelope(new ByteWriter(), call, view.argumentsOffset()).toArray();
-            port.add(view, 0, HomeCombiner.partialOf(view), new ByteReader(member));
+            var member = new EnvelopeWriter.Call(
+                    ORIGIN,
+                    view.sequence(),
+                    Envelope.fingerprintOf(view),
+                    call,
+                    0,
+                    view.operationOffset(),
+                    view.argumentsOffset());
+            port.add(view, 0, HomeCombiner.partialOf(view), member, null);
         }
         nanos.set(Long.MAX_VALUE / 2);
         ByteWriter out = new ByteWriter();
