@@ -75,7 +75,7 @@ public final class CallView {
     /** Parses all but the arguments, or throws {@link MalformedException}. */
     public CallView wrap(byte[] bytes, int offset, int length) {
         readHeader(bytes, offset, length);
-return readNames();
+        return readNames();
     }
 
     /** Parses a call that is only a header, and has the operation of another in the same array. */

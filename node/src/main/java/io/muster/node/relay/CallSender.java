@@ -118,13 +118,13 @@ final class CallSender {
     }
 
     void scanIfDue(long now) {
-        if (now >= nextScanAt || (urgent && now >= nextUrgentScanAt)) {
+        boolean hurried = urgent || waiting.isInMidSweep() || !handedBack.isEmpty();
+        if (now >= (hurried ? nextUrgentScanAt : nextScanAt)) {
             long busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
             nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
             nextUrgentScanAt = now + Math.max(Relay.TICK_MILLIS / 2, busyMillis);
             urgent = false;
             scan(now);
-            urgent |= waiting.isInMidSweep() || !handedBack.isEmpty();
         }
     }
 
@@ -146,7 +146,7 @@ final class CallSender {
             }
         });
         waiting.rewind();
-        nextScanAt = 0;
+        nextScanAt = nextUrgentScanAt = 0;
     }
 
     private void send(PendingCall call, boolean again) {
@@ -189,7 +189,7 @@ final class CallSender {
             }
             if (call.slot >= 0 && (call.deferred || now - call.receivedAt >= SLOW_MILLIS)) {
                 slowGroups.add(call.group);
-urgent = true;
+                urgent = true;
             }
             resendIfDue(call);
             if (now - call.receivedAt >= STALLED_MILLIS && (call.slot >= 0 || call.partsLeft > 0)) {

@@ -76,7 +76,6 @@ final class PendingCall {
     @Nullable
     Cohort waitsWith;
 
-
     /** Whether the chain's later calls were dropped for lack of room, so that the client must send them again. */
     boolean cutShort;
 
