@@ -28,7 +28,9 @@ public final class StatusAdvice {
     /** Whether some group is stuck, each of those is on both harmed disks, and a truthful operator is left with salvage. */
     public boolean isToSalvage() {
         ClusterHealth health = cluster.health();
-        List<StuckGroup> stuck = health.stuckGroups();
+        List<StuckGroup> stuck = health.stuckGroups().stream()
+                .filter(group -> !group.advice().endsWith("see to that group first."))
+                .toList();
         List<Integer> harmed = nemesis.harmedNodes();
         return !stuck.isEmpty()
                 && stuck.stream()
