@@ -82,8 +82,11 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     /** What it has set aside for records, which may be more than they need. */
     abstract long allocatedBytes();
 
-    /** Loads the place where that record lies or will go, for {@link Prefetcher}. */
-    abstract long touchRecord(long sequence);
+    /** The array in which that record probably lies or will go, for {@link Prefetcher}. */
+    abstract long[] pageOf(long sequence);
+
+    /** About where in that array. */
+    abstract int cellOf(long sequence, long[] page);
 
     int recordCount() {
         return count;
@@ -180,11 +183,6 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     /** Whether a group would act the same had it never heard of this client. */
     boolean isBlank() {
         return !isGenerated() && floor() == 0 && recordCount() == 0;
-    }
-
-    /** Loads its fields, for {@link Prefetcher}. */
-    long touch() {
-        return floor + touchedAt + waits + weight;
     }
 
     Client copyWithoutCalls(ResultPool pool) {

@@ -44,8 +44,13 @@ final class NumberedClient extends Client {
     }
 
     @Override
-    long touchRecord(long sequence) {
-        return newest[Math.max(end, CELLS) - 1];
+    long[] pageOf(long sequence) {
+        return newest;
+    }
+
+    @Override
+    int cellOf(long sequence, long[] page) {
+        return Math.max(end, CELLS) - 1;
     }
 
     @Override

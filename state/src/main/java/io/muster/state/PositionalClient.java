@@ -134,9 +134,13 @@ final class PositionalClient extends Client {
     }
 
     @Override
-    long touchRecord(long sequence) {
-        long[] table = tableOf(sequence);
-        return table[homeOf(table, sequence)];
+    long[] pageOf(long sequence) {
+        return tableOf(sequence);
+    }
+
+    @Override
+    int cellOf(long sequence, long[] page) {
+        return homeOf(page, sequence);
     }
 
     private void forgetRecords() {

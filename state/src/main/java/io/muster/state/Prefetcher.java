@@ -15,50 +15,80 @@ final class Prefetcher {
     private static final int LEAST_ITEMS = 256;
 
     private static final int OBJECT_DEPTH = 4;
-    private static final long[] NO_KEYS = {};
+    private static final int CELLS_PER_CACHE_LINE = 8;
+    private static final long[] NO_PAGE = {0};
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
     void fetch(Namespace space, Envelope[] calls, int count) {
-        long[] clientKeys = space.clients.table.size() < LEAST_ITEMS ? NO_KEYS : new long[count];
-        long[] objectKeys = space.objects.size() < LEAST_ITEMS ? NO_KEYS : new long[count];
-        for (int i = 0; i < clientKeys.length; i++) {
-            clientKeys[i] = calls[i].call().kind() == CallHeader.UNRECORDED ? 0 : calls[i].clientKey();
+        if (space.clients.table.size() >= LEAST_ITEMS) {
+            fetchClients(space.clients.table, calls, count);
         }
-        for (int i = 0; i < objectKeys.length; i++) {
-            objectKeys[i] = calls[i].call().isSystem() ? 0 : calls[i].objectKey();
+        if (space.objects.size() >= LEAST_ITEMS) {
+            fetchObjects(space.objects, calls, count);
         }
-        long sum = touch(space.clients.table, clientKeys) + touch(space.objects, objectKeys);
-        @Nullable Item[] clients = guess(space.clients.table, clientKeys);
-        @Nullable Item[] objects = guess(space.objects, objectKeys);
+    }
+
+    void fetchClientsOf(List<Waiter> waiters) {
+        @Nullable Item[] clients = new Item[waiters.size()];
+        long[] sequences = new long[waiters.size()];
+        for (int i = 0; i < clients.length; i++) {
+            clients[i] = waiters.get(i).client;
+            sequences[i] = waiters.get(i).sequence;
+        }
+        fetchRecords(clients, sequences);
+    }
+
+    /** All the arithmetic comes first, since misses overlap only if few instructions lie between them. */
+    private void fetchClients(KeyTable<Client> table, Envelope[] calls, int count) {
+        long[] keys = new long[count];
+        long[] sequences = new long[count];
+        for (int i = 0; i < count; i++) {
+            if (calls[i].call().kind() != CallHeader.UNRECORDED) {
+                keys[i] = calls[i].clientKey();
+                sequences[i] = calls[i].sequence();
+            }
+        }
+        sink = touch(table, keys);
+        fetchRecords(guess(table, keys), sequences);
+    }
+
+    private void fetchRecords(@Nullable Item[] clients, long[] sequences) {
+        long sum = 0;
         for (Item item : clients) {
-            sum += item instanceof Client client ? client.touch() : 0;
+            sum += item == null ? 0 : item.weight;
+        }
+        long[][] pages = new long[clients.length][];
+        for (int i = 0; i < clients.length; i++) {
+            pages[i] = clients[i] instanceof Client client ? client.pageOf(sequences[i]) : NO_PAGE;
         }
         for (int i = 0; i < clients.length; i++) {
-            sum += clients[i] instanceof Client client
-                    ? client.name.length + client.touchRecord(calls[i].sequence())
-                    : 0;
+            Item item = clients[i];
+            sum += pages[i].length + (item == null ? 0 : item.name.length);
         }
-        for (int depth = 0; depth <= OBJECT_DEPTH; depth++) {
-
-            for (Item item : objects) {
-                sum += item instanceof StoredObject object ? object.touch(depth) : 0;
-            }
+        int[] cells = new int[clients.length];
+        for (int i = 0; i < clients.length; i++) {
+            cells[i] = clients[i] instanceof Client client ? client.cellOf(sequences[i], pages[i]) : 0;
+        }
+        for (int i = 0; i < clients.length; i++) {
+            sum += pages[i][cells[i]] + pages[i][Math.min(cells[i] + CELLS_PER_CACHE_LINE, pages[i].length - 1)];
         }
         sink = sum;
     }
 
-    void fetchClientsOf(List<Waiter> waiters) {
-        long sum = 0;
-        for (int i = 0; i < waiters.size(); i++) {
-            Client client = waiters.get(i).client;
-            sum += client == null ? 0 : client.touch();
+    private void fetchObjects(KeyTable<StoredObject> table, Envelope[] calls, int count) {
+        long[] keys = new long[count];
+        for (int i = 0; i < count; i++) {
+            keys[i] = calls[i].call().isSystem() ? 0 : calls[i].objectKey();
         }
-        for (int i = 0; i < waiters.size(); i++) {
-            Waiter waiter = waiters.get(i);
-            sum += waiter.client == null ? 0 : waiter.client.touchRecord(waiter.sequence);
+        long sum = touch(table, keys);
+        @Nullable Item[] objects = guess(table, keys);
+        for (int depth = 0; depth <= OBJECT_DEPTH; depth++) {
+            for (Item item : objects) {
+                sum += item instanceof StoredObject object ? object.touch(depth) : 0;
+            }
         }
         sink = sum;
     }
