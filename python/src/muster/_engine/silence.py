@@ -14,6 +14,10 @@ _PING_AFTER = 0.2
 #: A node renews a waiting client's leases only while it has heard from it within 3 s.
 _LONGEST_REST = 1.5
 _PATIENCE = 0.45
+#: For a node that has answered every ping promptly of late. By then its own groups have elected other primaries.
+_SHORT_PATIENCE = 0.34
+_PROMPT = 0.05
+_LATENESS_REMEMBERED = 60.0
 #: A node that has no stand-in gets this many times the usual patience.
 _LENIENCE = 4
 _AFTER_OWN_PAUSE = 0.15
@@ -27,6 +31,7 @@ class Silence:
         self._recent_alarms = 0
         self._last_alarm_at = 0.0
         self._last_call_at = 0.0
+        self._punctual_from = -NEVER
         self.reset()
 
     def reset(self) -> None:
@@ -40,6 +45,8 @@ class Silence:
 
     def broken(self, now: float) -> None:
         """An answer that only the raised patience waited for keeps it raised."""
+        if self._pinged and now - self._since > _PING_AFTER + _PROMPT:
+            self._punctual_from = now + _LATENESS_REMEMBERED
         if self._pinged and now - self._since > _PATIENCE:
             self._recent_alarms = self._alarms_remembered(now)
             self._last_alarm_at = now
@@ -60,6 +67,8 @@ class Silence:
     def ping(self, channel: Channel, now: float) -> None:
         if not self._pinged:
             channel.send(frames.frame(frames.PING))
+            if channel.is_congested():  # The ping waits behind an upload.
+                self._punctual_from = now + _LATENESS_REMEMBERED
             self._pinged = True
             self._since = min(self._since, now)
             self.due = max(now, self._since + _PING_AFTER) + self._patience(now) - _PING_AFTER
@@ -76,7 +85,7 @@ class Silence:
             return False
         if not self._pinged:
             self.ping(channel, now)
-        elif lenient and now < self._since + _LENIENCE * self._patience(now):
+        elif lenient and now < self._since + _LENIENCE * max(_PATIENCE, self._patience(now)):
             self.due = now + _AFTER_OWN_PAUSE
         else:
             self._recent_alarms = min(self._alarms_remembered(now) + 1, _MAX_ALARMS)
@@ -87,7 +96,10 @@ class Silence:
 
     def _patience(self, now: float) -> float:
         """One alarm is a node's failure. Several in a row mean overload, which more connections would make worse."""
-        return _PATIENCE * (1 << max(0, self._alarms_remembered(now) - 1))
+        alarms = self._alarms_remembered(now)
+        if alarms == 0 and now >= self._punctual_from:
+            return _SHORT_PATIENCE
+        return _PATIENCE * (1 << max(0, alarms - 1))
 
     def _alarms_remembered(self, now: float) -> int:
         return max(0, self._recent_alarms - int((now - self._last_alarm_at) / _ALARM_FORGOTTEN_AFTER))

@@ -65,16 +65,16 @@ class HomeNodeTest {
         cluster.run(60_000);
         cluster.silent.add(home.address);
         CompletableFuture<Long> read = muster.counter("trees").getAsync();
-        cluster.run(450);
+        cluster.run(340);
         assertThat(read).isNotDone();
         assertThat(home.closed).isTrue();
     }
 
     @Test
-    void s3_aSilentNodeIsLeftAfter450Millis() {
+    void s3_aSilentNodeIsLeftAfter340Millis() {
         Connection home = waitOn(muster);
         cluster.silent.add(home.address);
-        cluster.run(449);
+        cluster.run(339);
         assertThat(cluster.connections).hasSize(1);
         cluster.run(1);
         assertThat(cluster.next().connection().address).isNotEqualTo(home.address);
@@ -150,6 +150,7 @@ class HomeNodeTest {
     @Test
     void aSlowUploadCountsAsLife() {
         Connection home = waitOn(muster);
+        home.congested = true;
         cluster.silent.add(home.address);
         for (int i = 0; i < 20; i++) {
             cluster.run(400);

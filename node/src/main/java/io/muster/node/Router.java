@@ -170,6 +170,7 @@ final class Router {
         if (route.primary != news.primary() && route.primary != Replica.NOBODY) {
             // Otherwise calls would meet a link that is still backing off when the old primary takes its group back.
             peers.giveUpOn(route.primary, CONFIRM_EVERY_MILLIS);
+            askAboutOtherGroupsOf(route.primary, route);
         }
         route.primary = news.primary();
         route.term = news.term();
@@ -177,6 +178,16 @@ final class Router {
         route.doubtedSince = 0;
         if (changed && route.usedAt != 0) {
             relays.tellAll(relay -> relay.resend(route.group));
+        }
+    }
+
+    /** A node that has lost one group has probably lost all, and each would cost its callers the same wait in turn. */
+    private void askAboutOtherGroupsOf(int node, Route lost) {
+        for (Route route : routes.values()) {
+            if (route != lost && route.primary == node && clock.now() - route.askedAt >= SEARCH_EVERY_MILLIS) {
+                route.askedAt = clock.now();
+                replicasOf(route).forEach(replica -> junctions.askWhoLeads(replica, route.group));
+            }
         }
     }
 
@@ -218,6 +229,7 @@ final class Router {
         // Longer than an election, or one that is a little slow would uproot the clients of every node.
         return silence >= giveUpMillis * 3 / 2
                 || now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis * PATIENT_TIMEOUTS
+                || (silence >= giveUpMillis * 3 / 5 && peers.millisAlone() >= giveUpMillis * 4 / 5)
                 || (now - route.heardAt >= giveUpMillis * 4 / 5 && hearsNoReplicaOf(route));
     }
 

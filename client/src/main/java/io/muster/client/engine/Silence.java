@@ -17,6 +17,11 @@ final class Silence {
     private static final long LONGEST_REST = 1500 * MILLIS;
 
     private static final long PATIENCE = 450 * MILLIS;
+    /** For a node that has answered every ping promptly of late. By then its own groups have elected other primaries. */
+    private static final long SHORT_PATIENCE = 340 * MILLIS;
+
+    private static final long PROMPT = 50 * MILLIS;
+    private static final long LATENESS_REMEMBERED = 60 * SECONDS;
     private static final long AFTER_OWN_PAUSE = 150 * MILLIS;
     private static final long ALARM_FORGOTTEN_AFTER = 5 * SECONDS;
     private static final int MAX_ALARMS = 5;
@@ -32,9 +37,13 @@ final class Silence {
     private int excuses;
     private int recentAlarms;
     private long lastAlarmAt;
+    private long punctualFrom = Long.MIN_VALUE;
 
     /** An answer that only the raised patience waited for keeps it raised. */
     void broken(long now) {
+        if (pinged && now - since > PING_AFTER + PROMPT) {
+            punctualFrom = now + LATENESS_REMEMBERED;
+        }
         if (pinged && now - since > PATIENCE) {
             recentAlarms = alarmsRemembered(now);
             lastAlarmAt = now;
@@ -73,6 +82,9 @@ final class Silence {
     void ping(Channel channel, long now) {
         if (!pinged) {
             channel.ping();
+            if (channel.isCongested()) {
+                punctualFrom = now + LATENESS_REMEMBERED; // The ping waits behind an upload.
+            }
             pinged = true;
             since = Math.min(since, now);
             alarmAt = Math.max(now, since + PING_AFTER) + patience(now) - PING_AFTER;
@@ -93,7 +105,7 @@ final class Silence {
         }
         if (!pinged) {
             ping(channel, now);
-        } else if (lenient && now < since + LENIENCE * patience(now)) {
+        } else if (lenient && now < since + LENIENCE * Math.max(PATIENCE, patience(now))) {
             alarmAt = now + AFTER_OWN_PAUSE;
         } else {
             recentAlarms = Math.min(alarmsRemembered(now) + 1, MAX_ALARMS);
@@ -106,7 +118,8 @@ final class Silence {
 
     /** One alarm is a node's failure. Several in a row mean overload, which more connections would only make worse. */
     private long patience(long now) {
-        return PATIENCE << Math.max(0, alarmsRemembered(now) - 1);
+        int alarms = alarmsRemembered(now);
+        return alarms == 0 && now >= punctualFrom ? SHORT_PATIENCE : PATIENCE << Math.max(0, alarms - 1);
     }
 
     private int alarmsRemembered(long now) {

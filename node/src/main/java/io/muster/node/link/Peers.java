@@ -37,6 +37,7 @@ public final class Peers {
 
     private @Nullable Header header;
     private @Nullable Outbox lastBegun;
+    private long anyHeardAt;
 
     /** Says, for every packet, which processes it is between. */
     public interface Header {
@@ -195,6 +196,12 @@ public final class Peers {
         peer.address.heardAt(address);
         peer.heardAt = clock.now();
         peer.unansweredSince = 0;
+        anyHeardAt = node == self ? anyHeardAt : clock.now();
+    }
+
+    /** For how long no other node has been heard. */
+    public long millisAlone() {
+        return clock.now() - anyHeardAt;
     }
 
     /** By the node's clock, or -1. */
