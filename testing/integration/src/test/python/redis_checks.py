@@ -144,6 +144,24 @@ def keeps_order_across_keys(port):
     assert [writer.read_response() for _ in range(1000)] == [n // 2 + 1 for n in range(1000)]
 
 
+def keeps_order_among_reads_of_many_keys(port):
+    """The keys are raised from the last to the first, so no read may be behind the one before it."""
+    keys = [f"wave{i}" for i in range(40)]
+    writer = redis.Connection(port=port)
+    writer.send_packed_command(writer.pack_commands([("INCR", key) for key in keys[::-1] * 50]))
+    reader = redis.Redis(port=port)
+    reader.set("wave-long", "x" * 100_000)
+    counts = [0]
+    while counts[0] < 50:
+        reads = reader.pipeline(False)
+        for key in [*keys, "wave-long", *keys[:5]]:
+            reads.get(key)
+        replies = reads.execute()
+        counts = [int(n or 0) for n in replies[:40]]
+        assert counts == sorted(counts), counts
+        assert len(replies[40]) == 100_000
+
+
 def a_connection_that_has_gone_takes_nothing(port):
     client = redis.Redis(port=port)
     assert client.execute_command("MUSTER.CALL", "semaphore", "slots", "init", 1) == 1

@@ -31,7 +31,7 @@ final class Dispatcher {
     /** Runs a call that has skipped the log. One of a deployed type is returned instead, to be run elsewhere. */
     OwnCalls.@Nullable Read read(@Nullable Namespace space, CallView call, long key) {
         if (RedisCall.handles(call)) {
-            new RedisCall(this, host, space, key, false, Replies.NONE).run(call);
+            new RedisCall(this, host, space, key, false, Replies.NONE).read(call, images);
             return null;
         }
         try {

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Images {
     private int latest;
     private @Nullable OpenImage open;
+    /** Null until somebody wants them. */
+    private @Nullable ChangeCounts changes;
 
     OpenImage open(int start, int end, Namespaces namespaces, Consumer<ByteWriter> firstEntries) {
         invariant(open == null, "one image is open at a time");
@@ -31,6 +33,17 @@ final class Images {
         if (open != null) {
             open.beforeChange(namespace, item);
         }
+        if (changes != null && item instanceof StoredObject) {
+            changes.count(item.name);
+        }
+    }
+
+    /** Kept here because every change passes here. */
+    ChangeCounts changes() {
+        if (changes == null) {
+            changes = new ChangeCounts();
+        }
+        return changes;
     }
 
     /** Goes with the removal of a whole object or namespace. */

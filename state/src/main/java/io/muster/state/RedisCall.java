@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.Refusal;
 import io.muster.objects.redis.Encoded;
 import io.muster.objects.redis.Keyspace;
+import io.muster.objects.redis.Peek;
 import io.muster.objects.redis.Script;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -13,11 +14,15 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One call that holds a {@link Script}. Its commands reach objects through the dispatcher, as any call does. */
 final class RedisCall implements Keyspace {
     private static final byte[] TYPE = Script.TYPE.getBytes(UTF_8);
+    private static final byte[] PEEK = Peek.METHOD.getBytes(UTF_8);
 
     private final Dispatcher dispatcher;
     private final ObjectHost host;
@@ -27,6 +32,7 @@ final class RedisCall implements Keyspace {
     private final Replies replies;
     private final ByteWriter bytes = new ByteWriter();
     private final CallView inner = new CallView();
+    private final List<byte[]> namesUsed = new ArrayList<>();
 
     RedisCall(
             Dispatcher dispatcher,
@@ -49,6 +55,20 @@ final class RedisCall implements Keyspace {
 
     /** Leaves the result in the host. */
     void run(CallView call) {
+        run(call, script -> script.run(this));
+    }
+
+    /** The same for a call that has skipped the log, which may be a {@link Peek}. */
+    void read(CallView call, Images images) {
+        if (Names.equal(
+                PEEK, call.bytes(), call.method().offset(), call.method().length())) {
+            run(call, script -> peek(script, images.changes()));
+        } else {
+            run(call);
+        }
+    }
+
+    private void run(CallView call, Function<Script, byte[]> runner) {
         Script script;
         try {
             script = Script.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
@@ -59,7 +79,12 @@ final class RedisCall implements Keyspace {
         host.complete(
                 call.isRead() && !script.onlyReads()
                         ? Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call))
-                        : script.run(this));
+                        : runner.apply(script));
+    }
+
+    private byte[] peek(Script script, ChangeCounts changes) {
+        byte[] result = script.run(this);
+        return Peek.result(changes.versionOf(namesUsed), result);
     }
 
     @Override
@@ -99,6 +124,7 @@ final class RedisCall implements Keyspace {
 
     @Override
     public boolean holds(byte[] name) {
+        namesUsed.add(name); // A script asks this of every key before it uses any.
         return Slots.ofKey(keyOf(name)) == slot;
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.muster.objects.redis.Command;
+import io.muster.objects.redis.Peek;
 import io.muster.objects.redis.Scalars;
 import io.muster.objects.redis.Script;
 import io.muster.protocol.ByteWriter;
@@ -30,6 +31,25 @@ class RedisCallTest {
         assertThat(replies(group.call(call))).isEqualTo("+OK :6 $1 6");
         assertThat(replies(group.restored().call(call))).isEqualTo("+OK :6 $1 6");
         assertThat(group.counter("k")).isEqualTo(6L);
+    }
+
+    @Test
+    void aPeekShowsEveryChangeThoughTheValueIsTheSameAgain() {
+        Object absent = versionOfK(group);
+        run("SET k 5", "DEL k");
+        assertThat(versionOfK(group)).isNotEqualTo(absent);
+
+        run("SET k 5");
+        Object five = versionOfK(group);
+        run("GET k", "SET {k}other 1");
+        assertThat(versionOfK(group)).isEqualTo(five);
+        assertThat(versionOfK(group.restored())).isNotEqualTo(five);
+        run("INCR k", "DECR k");
+        assertThat(versionOfK(group)).isNotEqualTo(five);
+    }
+
+    private static Object versionOfK(Replica replica) {
+        return ((List<?>) replica.call(script(reader(), Peek.METHOD, false, "GET k"))).getFirst();
     }
 
     @Test
@@ -104,14 +124,18 @@ class RedisCallTest {
     }
 
     private static CallView script(Caller caller, boolean whole, String... commands) {
+        return script(caller, Script.METHOD, whole, commands);
+    }
+
+    private static CallView script(Caller caller, String method, boolean whole, String... commands) {
         List<Script.Step> steps = Arrays.stream(commands)
                 .map(line -> Arrays.stream(line.split(" "))
                         .map(word -> word.getBytes(UTF_8))
                         .toArray(byte[][]::new))
                 .map(words -> new Script.Step(Command.named(Scalars.keyword(words[0])), words))
                 .toList();
-        ByteWriter out = new ByteWriter()
-                .raw(caller.call(Script.TYPE, "k", Script.METHOD).bytes());
+        ByteWriter out =
+                new ByteWriter().raw(caller.call(Script.TYPE, "k", method).bytes());
         new Script(2, whole, steps).write(out);
         return new CallView().wrap(out.toArray(), 0, out.size());
     }

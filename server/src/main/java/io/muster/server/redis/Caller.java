@@ -4,6 +4,7 @@ import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.relay.Session;
+import io.muster.objects.redis.Script;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -94,6 +95,16 @@ final class Caller implements Connection {
                 sequence,
                 sequence,
                 host.relay().clusterTime());
+    }
+
+    void call(Script script, String method, BiConsumer<Status, ByteReader> answer) {
+        call(
+                out -> {
+                    writeHeader(out, script.onlyReads(), homeNamespace(), CallHeader.NO_WAIT_LIMIT);
+                    byte[] firstKey = script.steps().getFirst().words()[1];
+                    script.write(out.text(Script.TYPE).blob(firstKey).text(method));
+                },
+                answer);
     }
 
     /** {@code content} writes the header and the operation, afresh if the relay turned the last attempt back. */

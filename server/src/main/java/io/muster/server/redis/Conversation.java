@@ -6,7 +6,6 @@ import io.muster.objects.redis.Scalars;
 import io.muster.objects.redis.Script;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayDeque;
@@ -16,12 +15,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one client's commands in order. Calls that are under way together may take effect in any order, so only one
- * is: it carries all the commands that are next in line for the same slot. A client that needs order only
+ * is: it carries all the commands that are next in line for the same slot. Only reads can do better, in {@link ReadWaves}. A client that needs order only
  * for each key can say so, and then commands on different slots go together.
  */
 final class Conversation {
@@ -31,6 +29,7 @@ final class Conversation {
     private final String clusterId;
     private final Caller caller;
     private final Lanes lanes;
+    private final ReadWaves waves;
     private final Formalities formalities;
     private final Deque<Request> queue = new ArrayDeque<>();
     private @Nullable Transaction transaction;
@@ -42,10 +41,12 @@ final class Conversation {
     Conversation(RedisPort port, Caller caller, ByteWriter replies, Runnable onAuthenticated) {
         this.caller = caller;
         lanes = new Lanes(caller, replies);
+        waves = new ReadWaves(caller);
         clusterId = port.clusterId();
         formalities = new Formalities(port.authenticate(), replies, role -> {
             caller.actAs(role);
             lanes.close(); // Their callers have the former role.
+            waves.close();
             onAuthenticated.run();
         });
     }
@@ -67,8 +68,11 @@ final class Conversation {
         }
         if (next.step != null && transaction == null && isAuthenticated()) {
             int apart = ordersByKey ? countOnDifferentSlots() : 0;
+            List<Script.Step> reads = ordersByKey ? List.of() : waves.choose(queue);
             if (apart > 1) {
                 sendTogether(apart);
+            } else if (!reads.isEmpty()) {
+                waves.run(reads, reply().version(), replies -> replies.forEach(this::answerNext));
             } else {
                 sendRun(next);
             }
@@ -120,10 +124,16 @@ final class Conversation {
         hasQuit = true;
         caller.close();
         lanes.close();
+        waves.close();
     }
 
     private boolean isBusy() {
-        return caller.isBusy() || lanes.isBusy();
+        return caller.isBusy() || lanes.isBusy() || waves.isBusy();
+    }
+
+    private void answerNext(byte[] reply) {
+        take();
+        reply().out().raw(reply);
     }
 
     private void answer(Request request) {
@@ -198,7 +208,7 @@ final class Conversation {
             reply().array(0);
             return;
         }
-        send(caller, new Script(reply().version(), true, steps), (status, result) -> {
+        caller.call(new Script(reply().version(), true, steps), Script.METHOD, (status, result) -> {
             if (status == Status.OK) {
                 reply().array(steps.size());
                 copyReplies(result, reply());
@@ -219,7 +229,7 @@ final class Conversation {
             }
             steps.add(request.step);
         }
-        send(caller, new Script(reply().version(), false, steps), (status, result) -> {
+        caller.call(new Script(reply().version(), false, steps), Script.METHOD, (status, result) -> {
             if (status == Status.OK) {
                 for (long ran = copyReplies(result, reply()); ran > 0; ran--) {
                     take();
@@ -253,7 +263,7 @@ final class Conversation {
             Lanes.Lane lane = lanes.add();
             Resp reply = new Resp(lane.reply(), reply().version());
             Script script = new Script(reply.version(), false, List.of(Objects.requireNonNull(take().step)));
-            send(lane.caller(), script, (status, result) -> {
+            lane.caller().call(script, Script.METHOD, (status, result) -> {
                 if (status == Status.OK) {
                     copyReplies(result, reply);
                 } else {
@@ -262,16 +272,6 @@ final class Conversation {
                 lane.done().run();
             });
         }
-    }
-
-    private static void send(Caller caller, Script script, BiConsumer<Status, ByteReader> answer) {
-        caller.call(
-                out -> {
-                    caller.writeHeader(out, script.onlyReads(), caller.homeNamespace(), CallHeader.NO_WAIT_LIMIT);
-                    byte[] firstKey = script.steps().getFirst().words()[1];
-                    script.write(out.text(Script.TYPE).blob(firstKey).text(Script.METHOD));
-                },
-                answer);
     }
 
     /** Returns how many commands ran. */

@@ -75,6 +75,7 @@ class RedisPortIT {
                 "everyday_use",
                 "describes_itself_as_redis_7_does",
                 "keeps_order_across_keys",
+                "keeps_order_among_reads_of_many_keys",
                 "a_connection_that_has_gone_takes_nothing",
                 "large_commands_behind_a_barrier_leave_room_for_its_other_parties",
                 "orders_by_key_when_asked"
