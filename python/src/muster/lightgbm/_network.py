@@ -1,0 +1,127 @@
+"""The two functions through which LightGBM's C++ code reaches other ranks."""
+
+from __future__ import annotations
+
+import ctypes
+import math
+import struct
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+from ctypes import CFUNCTYPE, POINTER, c_int, c_void_p
+from typing import Any, Callable
+
+import lightgbm
+import numpy
+
+from ._rounds import DivergedError, Rounds
+
+_INTS = POINTER(ctypes.c_int32)
+_REDUCER = CFUNCTYPE(None, c_void_p, c_void_p, c_int, c_int)
+_REDUCE_SCATTER = CFUNCTYPE(None, c_void_p, c_int, c_int, _INTS, _INTS, c_int, c_void_p, c_int, POINTER(c_void_p))
+_ALLGATHER = CFUNCTYPE(None, c_void_p, c_int, _INTS, _INTS, c_int, c_void_p, c_int)
+
+#: How a proposed split begins: its feature, two counts of rows, and its gain.
+_SPLIT = struct.Struct("<i8xd")
+#: What it takes in LightGBM 4.1 and later, before four bytes for each of `max_cat_threshold` categories.
+_SPLIT_BYTES = 94
+
+
+class Network:
+    """No exception can pass through LightGBM. After one, these functions only let it reach the end of its iteration."""
+
+    def __init__(self, rounds: Rounds, max_cat_threshold: int, on_failure: Callable[[BaseException], None]) -> None:
+        self.failed = False
+        self._rounds = rounds
+        self._on_failure = on_failure
+        self._is_iterating = False
+        self._proposal_bytes = 2 * (_SPLIT_BYTES + 4 * max_cat_threshold)
+        #: Where the last call had its histogram, if it was a sum.
+        self._histogram_at: int | None = None
+        self._types: dict[int, Any] = {}
+
+    @contextmanager
+    def installed(self) -> Iterator[None]:
+        """LightGBM's network belongs to the thread that installs it, and so does its way to the user's logger."""
+        library = vars(lightgbm.basic)["_LIB"]
+        library.LGBM_RegisterLogCallback(library.callback)
+        functions = _REDUCE_SCATTER(self._reduce_scatter), _ALLGATHER(self._allgather)
+        if library.LGBM_NetworkInitWithFunctions(self._rounds.ranks, self._rounds.rank, *functions):
+            raise lightgbm.basic.LightGBMError(library.LGBM_GetLastError().decode())
+        try:
+            yield
+        finally:
+            library.LGBM_NetworkFree()
+
+    def before_iteration(self) -> None:
+        if self.failed:
+            raise InterruptedError
+        self._is_iterating = True
+        self._rounds.between_iterations()
+
+    def _reduce_scatter(
+        self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, __: int, reducer: Any
+    ) -> None:
+        start, length = starts[self._rounds.rank], lengths[self._rounds.rank]
+        total = None
+        try:
+            if not self.failed and size:
+                elements = self._types.get(reducer[0]) or self._type_summed_by(reducer[0], width)
+                total = self._rounds.sum(numpy.frombuffer(ctypes.string_at(source, size), elements))
+                # LightGBM writes its proposal here next, and would send what it leaves of the histogram with it.
+                ctypes.memset(source, 0, min(size, self._proposal_bytes))
+                self._histogram_at = source
+        except BaseException as error:
+            self._fail(error)
+        if total is None:
+            ctypes.memset(target, 0, length)
+        else:
+            ctypes.memmove(target, total.ctypes.data + start, length)
+
+    def _allgather(self, source: int, size: int, _: Any, __: Any, ranks: int, target: int, all_size: int) -> None:
+        own = ctypes.string_at(source, size) if size else b""
+        is_proposal = source == self._histogram_at and size == self._proposal_bytes
+        self._histogram_at = None
+        try:
+            if not self.failed:
+                gathered = self._rounds.gather(own, _best_proposal if is_proposal else b"".join)
+                if is_proposal and len(gathered) == size:
+                    gathered *= ranks
+                if len(gathered) != all_size:
+                    raise DivergedError(
+                        "the ranks are at different steps: all must have the same features, and stop together"
+                    )
+                ctypes.memmove(target, gathered, all_size)
+                return
+        except BaseException as error:
+            self._fail(error)
+        if not self._is_iterating:
+            threading.Event().wait()  # It is reading other ranks' bins, and would crash on any that were made up.
+        ctypes.memmove(target, (own * ranks).ljust(all_size, b"\0"), all_size)
+
+    def _fail(self, error: BaseException) -> None:
+        self.failed = True
+        self._on_failure(error)
+
+    def _type_summed_by(self, reducer: int, width: int) -> Any:
+        """Only the function tells: quantized gradients and hessians are summed in pairs, as one integer."""
+        for elements in {2: ["i4"], 4: ["i8", "i4"], 8: ["f8", "i8"]}.get(width, ()):
+            terms, total = numpy.array([-1, 3], elements), numpy.array([2, 4], elements)
+            _REDUCER(reducer)(terms.ctypes.data, total.ctypes.data, width, total.nbytes)
+            if total.tolist() == [1, 7]:
+                self._types[reducer] = elements
+                return elements
+        raise NotImplementedError("this LightGBM reduces its histograms by something other than a sum")
+
+
+def _best_proposal(proposals: list[bytes]) -> bytes:
+    """Each rank proposes a split for two leaves. Only the winners matter to a rerun."""
+    half = len(proposals[0]) // 2
+    winners = []
+    for at in (0, half):
+        splits = [_SPLIT.unpack_from(proposal, at) for proposal in proposals]
+        if any(math.isnan(gain) for _, gain in splits):
+            return b"".join(proposals)
+        order = [(-gain, math.inf if feature < 0 else feature) for feature, gain in splits]
+        winners.append(proposals[order.index(min(order))][at : at + half])
+    return b"".join(winners)

@@ -1,0 +1,74 @@
+"""The parameters that make a rerun repeat its first run."""
+
+from __future__ import annotations
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+_ALIASES = {
+    "tree": "tree_learner",
+    "tree_type": "tree_learner",
+    "tree_learner_type": "tree_learner",
+    "num_machine": "num_machines",
+    "is_pre_partition": "pre_partition",
+    "device": "device_type",
+    "extra_tree": "extra_trees",
+    "linear_trees": "linear_tree",
+}
+_SAME_VALUES = {"data_parallel": "data", "+": "true", "-": "false"}
+_OWN_NETWORK = ("machines", "workers", "nodes", "machine_list_filename", "machine_list_file", "machine_list", "mlist")
+#: May differ between ranks and between runs.
+_LOCAL = ("num_threads", "num_thread", "nthread", "nthreads", "n_jobs", "verbosity", "verbose")
+
+
+def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
+    """Adds what is needed, and refuses what contradicts it."""
+    required = {
+        "tree_learner": ("data", "only the data-parallel learner can be replayed"),
+        "num_machines": (ranks, "that is the number of ranks"),
+        "pre_partition": (True, "each rank's Dataset holds its own rows"),
+        "deterministic": (True, "a rerun must repeat its first run"),
+        "device_type": ("cpu", "only the CPU is deterministic"),
+        "extra_trees": (False, "its random draws depend on histograms, which a rerun skips"),
+        "linear_tree": (False, "LightGBM would train each rank by itself"),
+    }
+    chosen = {}
+    for key, value in params.items():
+        name = _ALIASES.get(key, key)
+        if name in _OWN_NETWORK:
+            raise ValueError(f"leave out {key}: the ranks find each other through Muster")
+        if name.startswith("cegb_"):
+            raise ValueError(f"{key} cannot be used: its penalties depend on histograms, which a rerun skips")
+        if name not in required:
+            chosen[key] = value
+        elif _text(value) != _text(required[name][0]):
+            raise ValueError(f"{key} must be {required[name][0]}, not {value}: {required[name][1]}")
+    chosen.update((name, value) for name, (value, _) in required.items())
+    # Left to itself, LightGBM times both ways of building histograms, and they round differently.
+    chosen["force_col_wise"] = _text(chosen.get("force_row_wise")) != "true"
+    return chosen
+
+
+def shared_part(params: Mapping[str, Any]) -> bytes:
+    """One line that must be the same on every rank and in every run."""
+    shared = {key: "a function" if callable(value) else value for key, value in params.items() if key not in _LOCAL}
+    return json.dumps(shared, sort_keys=True, default=_plain).encode() + b"\n"
+
+
+def first_difference(ours: bytes, theirs: bytes) -> str | None:
+    own, other = json.loads(ours), json.loads(theirs)
+    for key in sorted(own.keys() | other.keys()):
+        if repr(own.get(key)) != repr(other.get(key)):
+            return f"{key} is {own.get(key)!r} here, but {other.get(key)!r}"
+    return None
+
+
+def _text(value: object) -> str:
+    return _SAME_VALUES.get(str(value).lower(), str(value).lower())
+
+
+def _plain(value: Any) -> object:
+    if isinstance(value, (set, frozenset)):
+        return sorted(value)
+    return value.tolist() if hasattr(value, "tolist") else str(value)

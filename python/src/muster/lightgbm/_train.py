@@ -1,0 +1,121 @@
+"""One rank's training, from its first meeting with the others to the check of its model."""
+
+from __future__ import annotations
+
+import hashlib
+import re
+import threading
+from collections.abc import Mapping
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from typing import Any
+
+import lightgbm
+
+from .._client import Client
+from . import _settings
+from ._network import Network
+from ._rounds import DivergedError, Rounds
+
+__all__ = ["DivergedError", "train"]
+
+
+def train(
+    client: Client,
+    name: str,
+    rank: int,
+    ranks: int,
+    params: Mapping[str, Any],
+    train_set: lightgbm.Dataset,
+    num_boost_round: int = 100,
+    **options: Any,
+) -> lightgbm.Booster:
+    """Trains one model on the rows of all the ranks, and returns it to each. Otherwise it is `lightgbm.train`.
+
+    A rank that is killed is simply run again, with the same rows and parameters, while the others wait.
+
+    Args:
+        client: A client without a name, in the run's own namespace.
+        name: The name of this training, which all its ranks share.
+        rank: This process's number, from 0 to `ranks` - 1.
+        train_set: This rank's rows. It must not have been constructed, since the ranks agree on its bins.
+        options: Passed on to `lightgbm.train`. Callbacks run on another thread, and run again in a rerun.
+
+    Raises:
+        DivergedError: The ranks disagree, or this run does not repeat an earlier one of this name and rank.
+    """
+    _check_arguments(client, rank, ranks, train_set)
+    params = _settings.for_ranks(params, ranks)
+    rounds = Rounds(client, name, rank, ranks)
+    terms = {**(train_set.params or {}), **params, "num_boost_round": num_boost_round}
+    terms["LightGBM's version"] = lightgbm.__version__
+    terms["the number of features"] = getattr(train_set.data, "shape", (None,))[-1]
+    _agree(rounds, _settings.shared_part(terms))
+    booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
+    digest = _digest_of(booster)
+    if rounds.gather(digest) != digest * ranks:
+        raise DivergedError(
+            "the ranks have different models: all must have the same features and categories, and stop together"
+        )
+    rounds.checkpoint()
+    return booster
+
+
+def _check_arguments(client: Client, rank: int, ranks: int, train_set: lightgbm.Dataset) -> None:
+    if not isinstance(client, Client):
+        raise TypeError(f"training needs a muster.Client, not a {type(client).__name__}")
+    if client._session.driver().engine.settings.client_name is not None:
+        raise ValueError("training needs a client without a name: a named one would keep every histogram")
+    if not 0 <= rank < ranks:
+        raise ValueError(f"rank must be from 0 to ranks - 1, which is {ranks - 1}, not {rank}")
+    if not isinstance(train_set, lightgbm.Dataset):
+        raise TypeError(f"train_set must be a lightgbm.Dataset, not a {type(train_set).__name__}")
+    with suppress(lightgbm.basic.LightGBMError):
+        train_set.num_data()
+        raise ValueError("train_set has been constructed, with bins that the other ranks do not share: make a new one")
+
+
+def _agree(rounds: Rounds, terms: bytes) -> None:
+    for rank, theirs in enumerate(rounds.gather(terms).splitlines()):
+        difference = _settings.first_difference(terms, theirs)
+        if difference is not None:
+            raise DivergedError(f"{difference} for rank {rank}, as it first ran under this name")
+
+
+def _train_on_own_thread(
+    rounds: Rounds, params: dict[str, Any], train_set: lightgbm.Dataset, iterations: int, options: dict[str, Any]
+) -> lightgbm.Booster:
+    """On the main thread, a signal's exception could land in a call from C++, be ignored, and skip a collective."""
+    outcome: Future[lightgbm.Booster] = Future()
+
+    def fail(error: BaseException) -> None:
+        with suppress(InvalidStateError):  # The first error is the cause.
+            outcome.set_exception(error)
+
+    network = Network(rounds, int(params.get("max_cat_threshold", 32)), fail)
+
+    def before_iteration(_: object) -> None:
+        network.before_iteration()
+
+    before_iteration.__dict__.update(before_iteration=True)
+    options["callbacks"] = [before_iteration, *(options.get("callbacks") or ())]
+
+    def run() -> None:
+        try:
+            with network.installed():
+                booster = lightgbm.train(params, train_set, iterations, **options)
+            outcome.set_result(booster)
+        except BaseException as error:
+            fail(error)
+
+    threading.Thread(target=run, name="muster-lightgbm", daemon=True).start()
+    try:
+        return outcome.result()
+    finally:
+        network.failed = True
+
+
+def _digest_of(booster: lightgbm.Booster) -> bytes:
+    """Its length is that of no structure which LightGBM gathers, so a rank that is still training notices it."""
+    text = re.sub(r"(?s)\nparameters:\n.*\nend of parameters", "", booster.model_to_string())
+    return b"model" + hashlib.sha256(text.encode()).digest()

@@ -1,0 +1,173 @@
+import json
+import re
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import lightgbm
+import pytest
+from boosting_rank import digest, shard
+from conftest import ROOT, fails_with, free_ports, output_of, python
+
+import muster.lightgbm
+from muster import DidNotHappenError, Status
+
+BINARY = {"objective": "binary"}
+
+
+@pytest.fixture
+def start():
+    """Starts ranks. One that is left over would wait for ever."""
+    started = []
+
+    def start_rank(run, name, rank, ranks, params, **plan):
+        arguments = {"run": run, "name": name, "rank": rank, "ranks": ranks, "params": params, **plan}
+        started.append(python(ROOT / "python/tests/boosting_rank.py", json.dumps(arguments)))
+        return started[-1]
+
+    yield start_rank
+    for process in started:
+        process.kill()
+
+
+def ends(processes):
+    return {output_of(process).splitlines()[-1] for process in processes}
+
+
+def in_threads(ranks, train):
+    with ThreadPoolExecutor(ranks) as pool:
+        return list(pool.map(train, range(ranks)))
+
+
+def undisturbed(client, params, ranks=3, name="undisturbed"):
+    params = {"num_leaves": 8, "num_threads": 1, "verbosity": -1, **params}
+    boosters = in_threads(
+        ranks, lambda rank: muster.lightgbm.train(client, name, rank, ranks, params, shard(rank, params), 20)
+    )
+    return {digest(booster) for booster in boosters}
+
+
+@pytest.mark.parametrize("settings", [BINARY, {**BINARY, "use_quantized_grad": True}], ids=["doubles", "quantized"])
+def test_the_model_is_that_of_lightgbms_own_sockets(client, settings):
+    """With two ranks, the sockets' sums are rounded once too."""
+    first = free_ports(2)
+    params = {**settings, "num_leaves": 8, "num_threads": 1, "verbosity": -1, "tree_learner": "data"}
+    params.update(deterministic=True, force_col_wise=True, machines=f"127.0.0.1:{first},127.0.0.1:{first + 1}")
+
+    def over_sockets(rank):
+        booster = lightgbm.train({**params, "local_listen_port": first + rank}, shard(rank, params), 20)
+        booster.free_network()
+        return digest(booster)
+
+    assert undisturbed(client, settings, ranks=2) == set(in_threads(2, over_sockets))
+
+
+@pytest.mark.parametrize(
+    "params",
+    [
+        {
+            "objective": "multiclass",
+            "num_class": 3,
+            "bagging_fraction": 0.7,
+            "bagging_freq": 2,
+            "feature_fraction": 0.8,
+        },
+        {"objective": "l1", "boosting": "dart", "feature_fraction_bynode": 0.6, "force_row_wise": True},
+        {**BINARY, "use_quantized_grad": True},
+    ],
+    ids=["bagging", "dart", "quantized"],
+)
+def test_ranks_that_are_killed_and_run_again_give_the_undisturbed_model(run, client, start, params):
+    fleet = [start(run, "model", rank, 3, params, dies_after=[13, 1, None][rank]) for rank in range(3)]
+    for rank in (1, 0):
+        assert fleet[rank].wait(timeout=120) == -signal.SIGKILL
+        fleet[rank] = start(run, "model", rank, 3, params)
+    assert ends(fleet) == undisturbed(client, params)
+    assert client.map("model/checkpoints").size() > 3
+
+
+def test_a_node_and_a_rank_may_die_together_while_another_runs_twice(doomed_cluster, start, monkeypatch):
+    monkeypatch.setenv("MUSTER_CLUSTER", ",".join(doomed_cluster.nodes))
+    with muster.Client() as driver:
+        run = driver.namespaces.create("boosting").token
+    primary = doomed_cluster.primary_of("model")
+    fleet = [start(run, "model", rank, 3, BINARY, reports_after=6) for rank in (0, 1, 2, 2)]
+    fleet[0].stdout.readline()
+    fleet[0].kill()
+    doomed_cluster.signal(primary)
+    assert fleet[0].wait() == -signal.SIGKILL
+    fleet[0] = start(run, "model", 0, 3, BINARY)
+    with muster.Client(namespace=run) as client:
+        assert ends(fleet) == undisturbed(client, BINARY)
+
+
+def test_a_finished_training_keeps_no_histograms_and_a_rerun_still_gets_its_model(run, client, start):
+    model = ends([start(run, "model", rank, 3, BINARY) for rank in range(3)])
+    with fails_with(DidNotHappenError, Status.FAILED):
+        client.allreduce("model", 3).total(client.allreduce("model", 3).status()["round"] - 1)
+    kept = sum(map(len, client.map("model/checkpoints").all().values()))
+    assert kept < 250 * 20 * 8  # For each leaf, with the bins.
+    reruns = [start(run, "model", 1, 3, BINARY), start(run, "model", 1, 3, BINARY, rows_of=9)]
+    assert ends(reruns[:1]) == model
+    assert "not repeating an earlier run" in output_of(reruns[1])
+
+
+def test_a_rerun_that_differs_or_is_interrupted_fails_alone(run, client, start):
+    fleet = [start(run, "model", rank, 2, BINARY, dies_after=[1, None][rank]) for rank in range(2)]
+    assert fleet[0].wait(timeout=120) == -signal.SIGKILL
+    assert "not repeating an earlier run" in output_of(start(run, "model", 0, 2, BINARY, rows_of=9))
+    assert "eta is 0.5 here, but None" in output_of(start(run, "model", 0, 2, {**BINARY, "eta": 0.5}))
+    fleet[1].kill()
+    interrupted = start(run, "model", 0, 2, BINARY, reports_after=0)
+    interrupted.stdout.readline()
+    interrupted.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in output_of(interrupted)
+    assert ends([start(run, "model", rank, 2, BINARY) for rank in range(2)]) == undisturbed(client, BINARY, ranks=2)
+
+
+def test_ranks_that_disagree_all_fail_instead_of_waiting(client):
+    params = {**BINARY, "num_threads": 1, "verbosity": -1}
+
+    def stops_early(state):
+        raise lightgbm.callback.EarlyStopException(state.iteration, [])
+
+    def with_other_leaves(rank):
+        with pytest.raises(muster.lightgbm.DivergedError, match="num_leaves is"):
+            muster.lightgbm.train(client, "a", rank, 2, {**params, "num_leaves": 4 + rank}, shard(rank, params))
+
+    def with_one_stopping(rank):
+        with pytest.raises(muster.lightgbm.DivergedError, match="stop together"):
+            muster.lightgbm.train(client, "b", rank, 2, params, shard(rank, params), callbacks=[stops_early][:rank])
+
+    def with_other_features(rank):
+        data = shard(rank, params)
+        data = lightgbm.Dataset(data.data[:, rank:], data.label)
+        with pytest.raises(muster.lightgbm.DivergedError, match="features"):
+            muster.lightgbm.train(client, "c", rank, 2, params, data)
+
+    for mistake in (with_other_leaves, with_one_stopping, with_other_features):
+        in_threads(2, mistake)
+
+
+@pytest.mark.parametrize(
+    "setting", [{"deterministic": False}, {"tree": "voting"}, {"device": "gpu"}, {"machines": "a:1"}, {"extra_tree": 1}]
+)
+def test_settings_that_a_rerun_could_not_repeat_are_refused(client, setting):
+    with pytest.raises(ValueError, match=next(iter(setting))):
+        muster.lightgbm.train(client, "model", 0, 2, {**BINARY, **setting}, shard(0, BINARY))
+
+
+def test_a_dataset_with_its_own_bins_is_refused(client):
+    with pytest.raises(ValueError, match="has been constructed"):
+        muster.lightgbm.train(client, "model", 0, 2, BINARY, shard(0, BINARY).construct())
+
+
+def test_the_example_and_the_manuals_rank_train_a_good_model(run):
+    result = json.loads(*ends([python(ROOT / "python/examples/boosting.py", "--ranks", 2, "--trees", 15)]))
+    assert (result["identical"], result["ranks_killed"]) == (True, 2)
+    assert result["accuracy"] > 0.85
+
+    manual = {}
+    exec(re.search(r"```python\n(.*?)```", (ROOT / "docs/boosting.md").read_text(encoding="utf-8"), re.S)[1], manual)
+    shards = [shard(rank, BINARY) for rank in range(3)]
+    boosters = in_threads(2, lambda rank: manual["work"](run, rank, 2, shards[rank].data, shards[rank].label))
+    assert ((boosters[0].predict(shards[2].data) > 0.5) == shards[2].label).mean() > 0.7
