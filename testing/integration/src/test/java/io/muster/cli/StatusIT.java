@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.muster.cli.local.SparePorts;
+import io.muster.client.Muster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -45,13 +50,9 @@ class StatusIT {
 
     @Test
     void foundersThatRunOnEmptyFoldersAreBlankAndNotDown() throws Exception {
-        List<String> addresses = Stream.generate(() -> "127.0.0.1:" + SparePorts.reserve())
-                .limit(3)
-                .toList();
+        List<String> addresses = startThreeFounders();
         String founders = String.join(",", addresses);
-        addresses.forEach(address -> start(address, founders));
         Shell shell = new Shell(scratch).with("MUSTER_CLUSTER", founders);
-        shell.run("status --wait 2m").succeeds();
         nodes.subList(0, 2).forEach(Shell.Started::close);
         assertThat(shell.run("status").succeeds()).contains("down", "Too few of its replicas are running");
 
@@ -66,6 +67,53 @@ class StatusIT {
         assertThat(status.findValuesAsText("advice"))
                 .isNotEmpty()
                 .allMatch(advice -> advice.contains("lost their data"));
+    }
+
+    @Test
+    void aNodeWithANewFolderIsReadyOnlyOnceItHoldsEverything() throws Exception {
+        List<String> addresses = startThreeFounders();
+        String founders = String.join(",", addresses);
+        try (Muster muster = Muster.connect(founders);
+                HttpClient http = HttpClient.newHttpClient()) {
+            IntStream.range(0, 40).forEach(i -> muster.value("model-" + i).set(new byte[1 << 20]));
+            String node = new Shell(scratch)
+                    .run("status --json --cluster", founders)
+                    .json()
+                    .at("/nodes/2/http")
+                    .asText();
+            nodes.get(2).close();
+            start(addresses.get(2), founders);
+
+            while (!get(http, node + "/ready").equals("ready\n")) {
+                Thread.sleep(2);
+            }
+            assertThat(get(http, node + "/metrics").lines())
+                    .filteredOn(line -> line.startsWith("muster_state_bytes "))
+                    .singleElement()
+                    .matches(line -> Double.parseDouble(line.split(" ", 2)[1]) >= 40 << 20);
+        }
+    }
+
+    private static String get(HttpClient http, String url) throws InterruptedException {
+        try {
+            return http.send(HttpRequest.newBuilder(URI.create("http://" + url)).build(), BodyHandlers.ofString())
+                    .body();
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+
+    /** In the order of their ids. */
+    private List<String> startThreeFounders() throws Exception {
+        List<String> addresses = IntStream.generate(SparePorts::reserve)
+                .limit(3)
+                .sorted()
+                .mapToObj(port -> "127.0.0.1:" + port)
+                .toList();
+        String founders = String.join(",", addresses);
+        addresses.forEach(address -> start(address, founders));
+        new Shell(scratch).run("status --wait 2m --cluster", founders).succeeds();
+        return addresses;
     }
 
     /** Each start is on a new folder. */

@@ -113,6 +113,33 @@ class StatusPageIT {
     }
 
     @Test
+    void troubledTasksComeFirstAndGoOnAgingAndAFinishedSetIsARound() throws Exception {
+        Namespace levels = driver.namespaces().create("levels");
+        try (Muster worker = cluster.client().namespace(levels).connect()) {
+            worker.tasks("done", 2).run(_ -> {});
+            worker.call("tasks", "given-up", "claim", 3, 1, false, 0, "ada", 600_000, 1, false);
+            worker.call("tasks", "given-up", "abort", "no data");
+            for (int id = 1; id <= 12; id++) {
+                worker.call("tasks", "level", "claim", 12, id, false, 0, "w" + id, id == 12 ? 1 : 600_000, 1, false);
+            }
+            worker.call("tasks", "level", "fail", 11, 10, "no such shard " + MARKUP);
+
+            open(DESKTOP);
+            assertThat(browser.await("#tasks", "11 lapsed w12"))
+                    .containsSubsequence("given-up aborted", "no data", "level", "10 failed", "no such shard " + MARKUP)
+                    .containsSubsequence("11 lapsed", "0 running w1", "4 more")
+                    .doesNotContain("w10");
+            browser.evaluate("document.querySelector('#tasks summary').click()");
+            assertThat(browser.text("#tasks")).contains("9 running w10");
+            String age = "#tasks [data-key=\"11\"] .quiet";
+            browser.await(age, "^(?!" + browser.text(age) + "$)");
+            browser.await("#runs", "levels Memory .*? Time left no limit Last round \\d");
+        } finally {
+            driver.namespaces().drop(levels);
+        }
+    }
+
+    @Test
     void aLongListSaysThatItIsCut() throws Exception {
         Namespace crowded = driver.namespaces().create("crowded");
         try (Muster many = cluster.client().namespace(crowded).connect()) {
