@@ -143,6 +143,9 @@ public final class MusterCommand {
             default -> throw failure;
         };
         command.getErr().println("muster: " + explained.getMessage());
+        for (Throwable onClosing : failure.getSuppressed()) {
+            command.getErr().println("muster: " + onClosing.getMessage());
+        }
         return explained.exitStatus();
     }
 

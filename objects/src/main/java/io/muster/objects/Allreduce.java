@@ -218,6 +218,7 @@ final class Allreduce implements LiveObject {
         open.remove(round.number);
         finished.add(new FinishedRounds.Round(
                 round.number, round.terms.parties(), round.terms.operation(), result, round.fingerprints()));
+        context.roundEnded();
         waiters.release(round.number, result, context);
         forgetOldest(context);
     }

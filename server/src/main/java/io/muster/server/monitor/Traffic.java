@@ -3,6 +3,7 @@ package io.muster.server.monitor;
 import io.muster.node.relay.CallMeter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBucket;
 import io.prometheus.metrics.model.snapshots.Unit;
@@ -20,9 +21,9 @@ public final class Traffic {
     private static final int MEAN_SAMPLE_GAP = 32;
     private static final int STATUS_CODES = 128;
 
-    /** These take as long as the other parties do, which says nothing of the cluster. */
-    private static final Set<String> WAITS = Set.of(
-            "await", "await-round", "take", "acquire", "reduce", "allgather", "broadcast", "total", "join", "finish");
+    /** These, and the calls of tasks, take as long as the other parties do, which says nothing of the cluster. */
+    private static final Set<String> WAITS =
+            Set.of("await", "await-round", "take", "acquire", "reduce", "allgather", "broadcast", "total");
 
     final Histogram latency = Histogram.builder()
             .name("muster_call_latency")
@@ -77,7 +78,9 @@ public final class Traffic {
                 return NOT_TIMED;
             }
             untilSample = ThreadLocalRandom.current().nextInt(1, 2 * MEAN_SAMPLE_GAP);
-            return WAITS.contains(call.method().toString()) ? NOT_TIMED : System.nanoTime();
+            boolean waits = WAITS.contains(call.method().toString())
+                    || call.type().toString().equals(TaskCalls.TYPE);
+            return waits ? NOT_TIMED : System.nanoTime();
         }
 
         @Override

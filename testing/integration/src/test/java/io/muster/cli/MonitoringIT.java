@@ -107,15 +107,16 @@ class MonitoringIT {
         try (Muster worker = cluster.client().namespace(run).connect()) {
             for (int round = 0; round < 4; round++) {
                 worker.barrier("step", 1).await();
+                worker.call("allreduce", "gradient", "reduce", 1, 0, round, "sum", new long[] {1});
                 Thread.sleep(300);
             }
         }
         String labels = "{generation=\"%d\",namespace=\"a \\\"run\\\"\\n\"}".formatted(run.generation());
-        while (clusterTotal("muster_round_seconds_count" + labels) < 3) {
+        while (clusterTotal("muster_round_seconds_count" + labels) < 6) {
             Thread.sleep(100);
         }
-        assertThat(clusterTotal("muster_round_seconds_count" + labels)).isEqualTo(3);
-        assertThat(clusterTotal("muster_round_seconds_sum" + labels)).isGreaterThan(0.5);
+        assertThat(clusterTotal("muster_round_seconds_count" + labels)).isEqualTo(6);
+        assertThat(clusterTotal("muster_round_seconds_sum" + labels)).isGreaterThan(1);
     }
 
     @Test
