@@ -137,7 +137,7 @@ class MonitoringIT {
                 .contains("level-3 in night: 0 of 400 tasks done, 1 handed out, 399 unclaimed")
                 .contains("splits in night: 1 waiting at this value; waited ")
                 .contains("task 0: lapsed, attempt 1")
-                .endsWith("by <img src=x>?[2J");
+                .endsWith("by <img src=x>?[2J; its worker <img src=x>?[2J died or went silent");
         assertThat(overview().at("/work/tasks/rows/0/outstanding/0/holders/0").asText())
                 .isEqualTo(MARKUP);
         shell.run("objects --namespace day").fails(1, "no namespace");
