@@ -1,4 +1,5 @@
 import asyncio
+import select
 import signal
 import socket
 import ssl
@@ -87,6 +88,22 @@ def test_a_client_told_to_move_on_leaves_a_node_that_still_answers(proxy, run):
         results = []
         eventually(lambda: results.append(worker.counter("c").add()) or worker.node != proxy.address)
         assert results == list(range(1, len(results) + 1))
+
+
+def test_a_client_told_to_move_on_that_knows_no_other_node_asks_the_same_one_again():
+    alone = frames.frame(frames.WELCOME, bytes([frames.VERSION, 5]) + b"alone" + bytes(18))
+    pong = frames.frame(frames.PONG, bytes(2))
+    with (
+        socket.create_server(("127.0.0.1", 0)) as node,
+        ThreadPoolExecutor(1) as pool,
+        muster.Client(f"127.0.0.1:{node.getsockname()[1]}", deadline=4) as worker,
+    ):
+        pool.submit(worker.counter("c").get)
+        with node.accept()[0] as first:
+            first.sendall(alone + frames.frame(frames.MOVE_ON))
+
+            # The node is never silent, which would be another reason to connect again.
+            eventually(lambda: first.sendall(pong) or select.select([node], [], [], 0)[0])
 
 
 def test_a_named_client_must_repeat_a_call_whose_outcome_is_unknown(proxy, run):

@@ -30,7 +30,7 @@ class Addresses:
         self._met_namesake = False
         self._listed_were_reached |= welcomer not in self._given
         self._listed_failures = 0
-        if self._nodes != "only-given":
+        if self.learns_nodes():
             self._known = tuple(dict.fromkeys([*self._given, welcomer, *listed]))
 
     def learn_foreign(self, welcomer: str, listed: list[str], namesake: bool) -> None:
@@ -46,6 +46,9 @@ class Addresses:
     def are_many(self) -> bool:
         """More than a group's replicas, so that the cluster may well serve with two of them silent."""
         return len(self._known) > 3
+
+    def learns_nodes(self) -> bool:
+        return self._nodes != "only-given"
 
     def has_choice(self) -> bool:
         return len(self._known) > 1

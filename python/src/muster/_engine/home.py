@@ -186,8 +186,11 @@ class Home:
             self._addresses.could_not_reach(slow[-1], now)
         current = self.current
         address = self._addresses.choose(slow if current is None else [*slow, current.address], now)
-        if address is None and current is not None and self.silence.alarmed and current.address not in slow:
-            address = current.address  # Perhaps only this connection is dead: a gateway may have dropped it.
+        if address is None and current is not None and current.address not in slow:
+            # A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
+            is_old = now >= current.welcomed_at + _STABLE_AFTER
+            if self.silence.alarmed or (self._told_to_move and self._addresses.learns_nodes() and is_old):
+                address = current.address
         if address is not None:
             self._open(address, now)
 

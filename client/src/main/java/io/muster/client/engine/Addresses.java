@@ -45,7 +45,7 @@ final class Addresses {
         metNamesake = false;
         listedWereReached |= !given.contains(welcomer);
         listedFailures = 0;
-        if (homes != Homes.ONLY_GIVEN) {
+        if (learnsNodes()) {
             Set<String> all = new LinkedHashSet<>(given);
             all.add(welcomer);
             all.addAll(listed);
@@ -64,6 +64,10 @@ final class Addresses {
     boolean isClusterReplaced() {
         return (metNamesake || foreign.containsAll(given))
                 && known.stream().allMatch(address -> foreign.contains(address) || unreached.contains(address));
+    }
+
+    boolean learnsNodes() {
+        return homes != Homes.ONLY_GIVEN;
     }
 
     boolean hasChoice() {

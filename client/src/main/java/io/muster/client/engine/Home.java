@@ -294,8 +294,10 @@ final class Home {
             inUse.add(current.address);
         }
         String address = addresses.choose(inUse, now);
-        if (address == null && current != null && silence.isAlarmed() && !isAttempting(current.address)) {
-            address = current.address; // Perhaps only this connection is dead: a gateway may have dropped it.
+        if (address == null && current != null && !isAttempting(current.address)) {
+            // A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
+            boolean mayHaveGrown = toldToMove && addresses.learnsNodes() && now >= current.welcomedAt + STABLE_AFTER;
+            address = silence.isAlarmed() || mayHaveGrown ? current.address : null;
         }
         if (address == null
                 && current == null

@@ -202,6 +202,7 @@ public final class SeededRun {
             for (Machine machine : cluster.members()) {
                 machine.replicas().forEach(replica -> world.note(machine, replica));
             }
+            cluster.health().stuckGroups().forEach(stuck -> world.note("status", stuck));
             cluster.newestMap().groups().forEach(group -> world.note("map", group));
             cluster.newestMap().members().forEach(member -> world.note("map", member));
             throw new Violation("no progress after the faults stopped: still waiting for " + what + "; "

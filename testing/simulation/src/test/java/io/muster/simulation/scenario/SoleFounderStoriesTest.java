@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.PeerNetwork.around;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static io.muster.simulation.kernel.Time.MINUTE;
 import static io.muster.simulation.kernel.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,8 +10,10 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +105,18 @@ class SoleFounderStoriesTest extends Story {
         moved.cutPower();
         moved.start();
         assertReturns(send(GET), 3);
+    }
+
+    @Test
+    void aClientThatConnectedWhileTheFounderWasAloneFollowsTheClusterWhenThatIsDrained() {
+        SimulatedClient early = keepAdding(100 * MILLISECOND);
+        world.runFor(SECOND);
+        IntStream.range(0, 3).forEach(_ -> cluster.operator().join());
+        within(MINUTE, cluster.operator()::isIdle);
+        cluster.operator().drain(a);
+        within(2 * MINUTE, () -> !a.isMember());
+
+        assertThat(resultOf(early.call(GET)).isOk()).isTrue();
     }
 
     private MemoryDisk.Copy copyAndGrow() {
