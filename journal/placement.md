@@ -128,3 +128,20 @@ One 32-core machine that was busy with other work, so the latencies are upper bo
 The aim of 100 ms for the worst call is not shown. In these runs, seconds with no move under way also had calls of 100 to
 290 ms. Two spikes did repeat at 40,000 calls a second: 230 to 380 ms while the groups were first split, and 210 to 290 ms while
 the hot group moved onto the nodes that held the callers' connections. We have not found their cause.
+
+## Growing in stages
+
+From 3 nodes to 850, the planner first split the 12 groups into 3,072 on the founders, which took three minutes on one core each. Three
+senders then moved about one group a second: an hour in all.
+
+| Option | Outcome |
+|---|---|
+| More moves at once for small groups | Not built. The founders would still run 3,072 replicas each, and send them all. |
+| Double the nodes at each stage | Not built. It takes nine stages, and each waits several times for the map to spread, at about a second a time. |
+| **Up to six times as many at each stage** | Kept. A stage splits only until its nodes have one group each, since the number of moves is what costs. |
+
+`GrowthTest -Dnodes=850` was healthy after 62 simulated seconds, with 49 replicas on a founder at most. The last stage took 27 s of that.
+Stages were then of any size, and 100 nodes showed the flaw: founders kept two groups where the others got one, and so had 192 to send in the
+next stage. A stage's size now divides the groups evenly. The simulator charges nothing for computing, so real machines will be slower.
+
+Each stage copies most of the data again, but the first stage's senders set the pace as before. Up to 48 nodes there is one stage, as there was.

@@ -52,3 +52,22 @@ the node's thread an array of twice the value. A large `GET` is still copied sev
 Random commands, pipelines and transactions go to Muster and to redis-server 7.0, and the replies must be equal, errors
 included. Float increments are compared only on short binary fractions below 2^53: Redis adds in 80-bit binary, and
 Muster in decimal.
+
+## Pipelines over unrelated keys, in order
+
+**Reads** now go side by side. Comparing the values of two waves would not do, as a key can change and change back. So a primary
+counts changes by a hash of the name, from the first such read on, and a read counts if its key's count is the same in both waves. The first read
+whose key did change counts by its later value, and the rest go again. Replies over 4 KiB, and keys that keep changing, fall back to one
+at a time. `bench/redis-pipelines`, both builds at once on a machine with a load of 55, one run:
+
+| Commands a second, one connection | Released | Now |
+|---|---|---|
+| `INCR` of one key | 36,900 | 35,200 |
+| `GET` of unrelated keys | 3,970 | 23,800 |
+| `INCR` of unrelated keys | 401 | 409 |
+
+**Writes are still one round of replication each: a miss.** Whoever sees the second write must see the first. If the two groups log them
+at once, the first can be lost in a failover after the second was read. So either the second waits for the first's commit, or its key is
+locked until then. The locking design takes two rounds for any length: stage each command under a lock, let a command count if all
+before it are staged, and then release. It needs locks in snapshots and splits, a check in every call, and recovery when the relay dies,
+during which other clients' keys would be locked. We judged that too much risk to the main job. Tags, more connections and `MUSTER.ORDER KEY` remain.

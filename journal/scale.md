@@ -4,6 +4,8 @@ The machines and the figures are in `docs/scale.md`. Most comparisons here are o
 scarce. Treat a difference under 10% as noise. Two sets of the same machines differed by a fifth or more: on a faster set
 than that of `docs/scale.md`, `round` took 100-115 ms and `hot` reached 289,000/s.
 
+[Ways between nodes](ways.md) has since replaced the rules below for changing junctions.
+
 ## The problem
 
 A node replicates to a few peers but relays to all of them. At 300,000 calls a second on 48 nodes, each link carries about
