@@ -33,12 +33,16 @@ def run_rank(options, run, rank, start, results):
     params = {"objective": "binary", "num_leaves": options.leaves, "num_threads": 1, "verbosity": -1}
     params["use_quantized_grad"] = options.quantized
     data = lightgbm.Dataset(*shard([options.seed, rank], options.rows // options.ranks, options.features))
+    if run is None:  # Before the clock starts, since LightGBM sleeps between its attempts to connect.
+        ports = range(options.port, options.port + options.ranks)
+        machines = ",".join(f"127.0.0.1:{port}" for port in ports).encode()
+        if lightgbm.basic._LIB.LGBM_NetworkInit(machines, ports[rank], 1, options.ranks):
+            raise OSError(f"the ranks could not meet on the ports from {options.port}")
     start.wait()
     began, cpu = time.monotonic(), time.process_time()
     if run is None:
-        ports = range(options.port, options.port + options.ranks)
-        params.update(tree_learner="data", pre_partition=True, deterministic=True, force_col_wise=True)
-        params.update(machines=[f"127.0.0.1:{port}" for port in ports], local_listen_port=ports[rank])
+        params.update(tree_learner="data", num_machines=options.ranks, pre_partition=True)
+        params.update(deterministic=True, force_col_wise=True)
         booster = lightgbm.train(params, data, options.trees)
     else:
         with muster.Client(namespace=run) as client:
