@@ -1,12 +1,13 @@
 package io.muster.storage;
 
+import static io.muster.storage.Libc.call;
+import static io.muster.storage.Libc.link;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -48,10 +49,10 @@ final class ChangeNotices implements AutoCloseable {
 
     /** Null on another system, or if the user has no inotify instance left. */
     static @Nullable ChangeNotices open() {
-        if (Linker.nativeLinker().defaultLookup().find("inotify_init1").isEmpty()) {
+        if (!Libc.has("inotify_init1")) {
             return null;
         }
-        int descriptor = (int) call(() -> (int) Libc.INIT.invokeExact(IN_NONBLOCK | IN_CLOEXEC));
+        int descriptor = (int) call(() -> (int) Calls.INIT.invokeExact(IN_NONBLOCK | IN_CLOEXEC));
         return descriptor < 0 ? null : new ChangeNotices(descriptor);
     }
 
@@ -59,19 +60,19 @@ final class ChangeNotices implements AutoCloseable {
     int subscribe(Path file) {
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment path = arena.allocateFrom(file.toString());
-            return (int) call(() -> (int) Libc.ADD_WATCH.invokeExact(descriptor, path, EVENTS));
+            return (int) call(() -> (int) Calls.ADD_WATCH.invokeExact(descriptor, path, EVENTS));
         }
     }
 
     void cancel(int subscription) {
-        call(() -> (int) Libc.REMOVE_WATCH.invokeExact(descriptor, subscription));
+        call(() -> (int) Calls.REMOVE_WATCH.invokeExact(descriptor, subscription));
     }
 
     /** Hands over the notices that have come since this was last called. */
     void take(Listener listener) {
         long bytes;
         do {
-            bytes = call(() -> (long) Libc.READ.invokeExact(descriptor, buffer, buffer.byteSize()));
+            bytes = call(() -> (long) Calls.READ.invokeExact(descriptor, buffer, buffer.byteSize()));
             for (int at = 0; at < bytes; at += EVENT_BYTES) {
                 int kind = buffer.get(JAVA_INT, at + Integer.BYTES);
                 listener.onNotice(buffer.get(JAVA_INT, at), (kind & IN_MODIFY) != 0);
@@ -81,23 +82,11 @@ final class ChangeNotices implements AutoCloseable {
 
     @Override
     public void close() {
-        call(() -> (int) Libc.CLOSE.invokeExact(descriptor));
-    }
-
-    private interface NativeCall {
-        long make() throws Throwable;
-    }
-
-    private static long call(NativeCall call) {
-        try {
-            return call.make();
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call inotify", e);
-        }
+        call(() -> (int) Calls.CLOSE.invokeExact(descriptor));
     }
 
     /** Linked on first use, which comes only on Linux. */
-    private static final class Libc {
+    private static final class Calls {
         static final MethodHandle INIT = link("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
         static final MethodHandle ADD_WATCH =
                 link("inotify_add_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
@@ -105,11 +94,5 @@ final class ChangeNotices implements AutoCloseable {
                 link("inotify_rm_watch", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
         static final MethodHandle READ = link("read", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG));
         static final MethodHandle CLOSE = link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-
-        @SuppressWarnings("restricted")
-        private static MethodHandle link(String name, FunctionDescriptor signature) {
-            Linker linker = Linker.nativeLinker();
-            return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
-        }
     }
 }

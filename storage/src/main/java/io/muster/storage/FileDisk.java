@@ -31,6 +31,7 @@ public final class FileDisk implements Disk, Closeable {
     private static final String LOCK = "lock";
     private static final long CHECK_EVERY_NANOS = 1_000_000_000;
     private static final long FREED_AT_ONCE_BYTES = 1 << 20;
+    private static final long PAGE_BYTES = 4096;
     private static final long FREEING_REST_FACTOR = 4;
 
     private final Path folder;
@@ -203,6 +204,7 @@ public final class FileDisk implements Disk, Closeable {
         private final RecentWrites recentWrites = new RecentWrites();
         private volatile String name;
         private long filePointer;
+        private @Nullable Writeback writeback;
 
         FileHandle(String name) throws IOException {
             Path path = folder.resolve(name);
@@ -237,6 +239,17 @@ public final class FileDisk implements Disk, Closeable {
             file.write(bytes, 0, length);
             watch.afterWrite(watched, position + length);
             recentWrites.onWrite(position, bytes, length);
+            if (length >= FrameWriter.PIECE_BYTES) {
+                startWriteback(position, length);
+            }
+        }
+
+        /** The last page is left out if the next write goes on in it, as it would then be written twice. */
+        private void startWriteback(long position, int length) {
+            if (writeback == null) {
+                writeback = new Writeback(folder.resolve(name));
+            }
+            writeback.start(position, ((position + length) & -PAGE_BYTES) - position);
         }
 
         /** Most reads and writes go on where the last one ended, and need no system call for it. */
@@ -266,6 +279,9 @@ public final class FileDisk implements Disk, Closeable {
             try (file;
                     syncs) {
                 handles.remove(this);
+                if (writeback != null) {
+                    writeback.close();
+                }
             }
         }
     }

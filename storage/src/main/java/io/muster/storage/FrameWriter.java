@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 /** Adds frames to a file, each with one write unless it is large. */
 final class FrameWriter implements Closeable {
     /** Small enough to stay in the cache through the two copies that a write makes. */
-    private static final int PIECE_BYTES = 256 << 10;
+    static final int PIECE_BYTES = 256 << 10;
 
     private final Disk.Handle file;
     private final long salt;

@@ -16,7 +16,7 @@ final class StoreBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         Path folder = Files.createTempDirectory(Path.of(arguments[0]), "store");
-        for (int entryBytes : new int[] {300, 8 << 10, 64 << 10}) {
+        for (int entryBytes : new int[] {300, 8 << 10, 64 << 10, 1 << 20, 4 << 20}) {
             timeCommits(folder, entryBytes);
         }
         for (int entryBytes : new int[] {300, 64 << 10}) {
@@ -26,7 +26,7 @@ final class StoreBenchmark {
 
     private static void timeCommits(Path folder, int entryBytes) throws Exception {
         byte[] entry = randomEntry(entryBytes);
-        var micros = new long[3000];
+        var micros = new long[Math.min(3000, (512 << 20) / entryBytes)];
         try (var run = new RealStore(folder, StoreSettings.defaults())) {
             for (int i = 0; i < micros.length; i++) {
                 long start = System.nanoTime();
