@@ -32,6 +32,21 @@ of zeros with it. `StoreBenchmark`, from append to completion on the calling thr
 
 The price shows at 8 KiB: until there are segments to recycle, one commit in 32 carries the zeros.
 
+## Starting large writes early
+
+The drive was idle while a frame of megabytes was copied into the page cache, and the thread was idle during its sync. A loop of `pwrite`
+in pieces of 256 KiB and `fdatasync`, on a busy machine; medians of four alternating runs, in ms:
+
+| Frame | Buffered | With `sync_file_range` after each piece | Direct, in one write |
+|---|---|---|---|
+| 512 KiB, appending; written before | 2.3; 1.1 | 2.1; 1.5 | 2.1; 2.0 |
+| 4 MiB, appending; written before | 8.9; 6.7 | 6.8; 4.2 | 8.3; 7.7 |
+
+Direct writes took a third to a half of the CPU for 4 MiB, but were no sooner done, so the hint was built. `StoreBenchmark` then wrote 500 MB
+in 782, 631 and 703 ms, against 1,982, 1,347 and 1,114 in alternating runs, beside another heavy writer.
+
+The copies between a primary's entry and a backup's were left. In a round of 32 KiB doubles they were 13 of the node thread's 184 samples.
+
 ## A wrong guess
 
 Streaming 500 MB in 300 B entries took 2.5 s, against 1 s in 64 KiB entries, and a profile put 61% of the Java samples in

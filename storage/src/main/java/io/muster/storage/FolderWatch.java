@@ -212,9 +212,10 @@ final class FolderWatch implements AutoCloseable {
     }
 
     private void onNotice(int subscription, boolean written) {
+        Watched file = subscribers.get(subscription);
         if (subscription == NO_SUBSCRIPTION) {
-            subscribers.values().forEach(file -> file.onNotice(false));
-        } else if (subscribers.get(subscription) instanceof Watched file) {
+            subscribers.values().forEach(each -> each.onNotice(false));
+        } else if (file != null) {
             file.onNotice(written);
         }
     }

@@ -171,7 +171,8 @@ public final class Groups {
     public void onLinkClosed(int node) {
         for (Group group : all()) {
             group.replica.onLinkClosed(node);
-            if (group.primary() instanceof Primary primary) {
+            Primary primary = group.primary();
+            if (primary != null) {
                 primary.lags.onLinkClosed(node);
             }
             activate(group);

@@ -11,8 +11,8 @@ final class HeldCalls {
     /** Calls that would wait longer are put off instead, since their relay would soon take them for lost. */
     private static final long LONGEST_WAIT_MILLIS = 500;
 
-    /** A pace that goes unused is saved up for this long. */
-    private static final long BURST_MILLIS = 100;
+    /** A pace that goes unused is saved up for this long, since a round's calls all come at once. */
+    private static final long BURST_MILLIS = 250;
 
     /** Takes a run of whole envelopes. */
     interface Runs {

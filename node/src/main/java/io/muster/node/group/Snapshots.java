@@ -82,7 +82,8 @@ final class Snapshots {
             return;
         }
         // A group with no primary logs nothing, so there is no lag to follow.
-        BackupLag lag = group.primary() instanceof Primary primary ? primary.lags.of(node, now) : new BackupLag(now);
+        Primary primary = group.primary();
+        BackupLag lag = primary != null ? primary.lags.of(node, now) : new BackupLag(now);
         if (lag.isInstalling(now)) {
             return;
         }
@@ -218,7 +219,7 @@ final class Snapshots {
         if (job == null) {
             return false;
         }
-        double leisure = isAnyJobAwaited() ? 0 : policy.leisure();
+        double leisure = isAnyJobAwaited() || groups.throttle.needsSavesSoon() ? 0 : policy.leisure();
         long end = start;
         if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
             step(job);

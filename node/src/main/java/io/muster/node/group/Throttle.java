@@ -40,6 +40,7 @@ final class Throttle {
     private long offeredPace = ANY_PACE;
     private boolean swamped;
     private boolean waitsForImages;
+    private boolean needsSavesSoon;
 
     Throttle(Services services, Snapshots snapshots) {
         this.services = services;
@@ -59,6 +60,11 @@ final class Throttle {
     /** Whether calls are held back, or are about to be, until snapshots have been saved or sent. */
     boolean waitsForImages() {
         return waitsForImages;
+    }
+
+    /** Whether saves should take the node thread's idle time now, so that it does not come to that. */
+    boolean needsSavesSoon() {
+        return needsSavesSoon;
     }
 
     /** Comes at every tick. */
@@ -81,7 +87,9 @@ final class Throttle {
         offeredPace = pace == ANY_PACE || use == 0 ? pace : (long) (pace * (heaviestUse / use));
         swamped = unappliedBytes >= unappliedLimit
                 || (savesPace != ANY_PACE && services.store().logBytes() >= logLimit());
-        waitsForImages = paceRefills(groups, now) | isBinding(savesPace, use);
+        boolean waitsForUploads = paceRefills(groups, now);
+        waitsForImages = waitsForUploads || use > 0.75 * savesPace;
+        needsSavesSoon = use > 0.25 * savesPace;
     }
 
     private long paceForSaves(long now) {
@@ -106,7 +114,8 @@ final class Throttle {
         long owedBytes = 0;
         long snapshotBytes = 0;
         for (Group group : groups) {
-            if (group.primary() instanceof Primary primary) {
+            Primary primary = group.primary();
+            if (primary != null) {
                 primary.lags.review(group.replica, primary.leader, now);
                 owedBytes += primary.lags.owedBytes();
                 snapshotBytes = Math.max(snapshotBytes, primary.lags.snapshotBytes());
@@ -115,7 +124,8 @@ final class Throttle {
         long millis = SHORTEST_MILLIS + snapshotBytes / UPLOADED_BYTES_PER_MILLI;
         long refillPace = refills.pace(owedBytes, services.memory().spareBytes(), millis, now);
         for (Group group : groups) {
-            if (group.primary() instanceof Primary primary) {
+            Primary primary = group.primary();
+            if (primary != null) {
                 long pace = Math.min(offeredPace, primary.lags.pace());
                 if (refillPace != ANY_PACE && primary.lags.owedBytes() > 0) {
                     pace = Math.min(pace, (long) ((double) refillPace * primary.lags.owedBytes() / owedBytes));
@@ -124,9 +134,5 @@ final class Throttle {
             }
         }
         return refillPace != ANY_PACE && snapshotBytes > 0;
-    }
-
-    private static boolean isBinding(long pace, double use) {
-        return use > 0.75 * pace;
     }
 }
