@@ -62,8 +62,9 @@ by each node only when a call goes that way, which can be a step later than the 
 
 `TCP_USER_TIMEOUT` also counts the time for which the peer's window is closed, so it ended links whose reader had paused on purpose.
 Receipts of our own for bulk packets were rejected on paper: with 56 links sharing one slow machine, a packet takes a second
-and would look stalled. Only TCP knows that packets are being lost, so `StallWatch` reads `TCP_INFO`, and closes a socket that is retransmitting and
-has had no acknowledgement for 450 ms. On real sockets, one with a filter that drops everything was closed within half a second,
+and would look stalled. Only TCP knows that packets are being lost, so `StallWatch` reads `TCP_INFO`, and closes a socket that has retransmitted twice and
+had no acknowledgement for 800 ms. We began with 450 ms, but many senders to one machine can each lose two packets running, and closing
+would add to that congestion. So a stall of the bulk connection alone misses the aim of 0.7 s. On real sockets, one with a filter that drops everything was closed,
 and one whose reader paused for 3 s was kept. The portable transport has no such information, and relies on the node's own reset after 1.5 s.
 
 ## Left

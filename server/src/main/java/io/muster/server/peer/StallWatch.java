@@ -14,8 +14,8 @@ import java.util.IdentityHashMap;
  * Owned by the sockets' thread.
  */
 final class StallWatch {
-    /** Time for TCP's first retry, 200 ms after a loss, to be answered. On a slow network it comes later, and so do we. */
-    private static final long STALLED_MILLIS = 450;
+    /** Time for TCP's second retry to be answered. Closing has everything sent again, so mere congestion must not cause it. */
+    private static final long STALLED_MILLIS = 800;
 
     private static final long SHORTEST_LOOK_MILLIS = 100;
 
@@ -56,7 +56,7 @@ final class StallWatch {
         }
         channel.tcpInfo(info);
         // A reader that has paused closes its window. Nothing is then sent again, and its kernel answers each probe.
-        boolean retrying = info.retransmits() > 0 || info.probes() > 1;
+        boolean retrying = info.retransmits() > 1 || info.probes() > 1;
         long silentMillis = Math.min(info.lastAckRecv(), watchedMillis);
         if (retrying && silentMillis >= STALLED_MILLIS) {
             channel.config().setSoLinger(0); // Or the kernel would go on trying, and deliver stale packets much later.
