@@ -23,6 +23,7 @@ public final class BenchOptions {
     /** The workloads, with their default number of objects and rate. A rate of 0 is closed loop. */
     public enum Kind {
         ROUND(256, 0),
+        TASKS(256, 0),
         ALLREDUCE(1, 0),
         MIX(3_000_000, 300_000),
         HOT(1, 0),
@@ -78,20 +79,20 @@ public final class BenchOptions {
             names = "--bytes",
             paramLabel = "N",
             description =
-                    "The histogram's size for round and allreduce (default: 4096); the largest value for methods.")
+                    "The histogram's size for round, tasks and allreduce (default: 4096); the largest value for methods.")
     private @Nullable Integer bytes;
 
     @Option(
             names = "--values",
             paramLabel = "KIND",
-            description = "What the histograms of round and allreduce hold: long (the default) or double.")
+            description = "What the histograms of round, tasks and allreduce hold: long (the default) or double.")
     private @Nullable Values values;
 
     @Option(
             names = "--beside",
             paramLabel = "R",
             description =
-                    "For round and allreduce: adds R small calls a second on the workers' connections, reported apart.")
+                    "For round, tasks and allreduce: adds R small calls a second on the workers' connections, reported apart.")
     private int beside;
 
     @Option(
@@ -160,7 +161,11 @@ public final class BenchOptions {
         requireRange("--workers", workers, parts(), MAX_WORKERS);
         requireRange("--connections", connections(), parts(), MAX_WORKERS);
         requireRange("--rate", rate(), kind == Kind.CHURN ? 1 : 0, 100_000_000);
-        requireRange("--objects", objects(), kind == Kind.MIX ? 5 : 1, kind == Kind.ROUND ? 100_000 : MAX_OBJECTS);
+        requireRange(
+                "--objects",
+                objects(),
+                kind == Kind.MIX ? 5 : 1,
+                kind == Kind.ROUND || kind == Kind.TASKS ? 100_000 : MAX_OBJECTS);
         requireRange("--bytes", bytes(), Long.BYTES, MAX_BYTES);
         require(bytes() % Long.BYTES == 0, "--bytes must be a multiple of 8");
         requireRange("--warmup", warmup, 0, MAX_SECONDS);
@@ -171,10 +176,10 @@ public final class BenchOptions {
         requireRange("--parked", parked, 0, MAX_WORKERS);
         requireRange("--bulk", bulk, 0, 1000);
         requireOnlyFor("--rate", rate != null, Kind.MIX, Kind.HOT, Kind.SPREAD, Kind.CHURN);
-        requireOnlyFor("--bytes", bytes != null, Kind.ROUND, Kind.ALLREDUCE, Kind.METHODS);
-        requireOnlyFor("--values", values != null, Kind.ROUND, Kind.ALLREDUCE);
+        requireOnlyFor("--bytes", bytes != null, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE, Kind.METHODS);
+        requireOnlyFor("--values", values != null, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
         requireRange("--beside", beside, 0, 100_000_000);
-        requireOnlyFor("--beside", beside > 0, Kind.ROUND, Kind.ALLREDUCE);
+        requireOnlyFor("--beside", beside > 0, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
         requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
         requireOnlyFor("--even", even, Kind.SPREAD);
@@ -259,7 +264,8 @@ public final class BenchOptions {
 
     /** A round's last call waits for all of its bytes, for which this allows 50 MB a second. */
     private double deadlineSeconds() {
-        double roundBytes = kind == Kind.ROUND || kind == Kind.ALLREDUCE ? 2.0 * workers * bytes() : 0;
+        double roundBytes =
+                kind == Kind.ROUND || kind == Kind.TASKS || kind == Kind.ALLREDUCE ? 2.0 * workers * bytes() : 0;
         return deadline != null ? deadline : Math.clamp(roundBytes / 50e6, 60, MAX_SECONDS);
     }
 

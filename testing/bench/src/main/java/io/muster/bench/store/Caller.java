@@ -3,11 +3,12 @@ package io.muster.bench.store;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that workloads make, over one connection. Tests put a store with planted faults behind it. */
-public interface Caller extends AutoCloseable {
+public interface Caller extends Merger, AutoCloseable {
     /** One party's place in one round of an allreduce. */
     record Party(String allreduce, int parties, int number, long round) {}
 
@@ -22,10 +23,6 @@ public interface Caller extends AutoCloseable {
     CompletableFuture<?> set(String counter, long value);
 
     CompletableFuture<?> delete(String counter);
-
-    CompletableFuture<?> merge(String map, String key, long[] values);
-
-    CompletableFuture<?> merge(String map, String key, double[] values);
 
     CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries);
 
@@ -50,6 +47,16 @@ public interface Caller extends AutoCloseable {
     /** On a chain's view: the calls that this makes may run at once. */
     default void sideBySide(Runnable calls) {
         calls.run();
+    }
+
+    /** Does tasks until all are done. The work gets a task's number, and where its merges go. */
+    default CompletableFuture<?> runTasks(
+            String name, int count, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
+        throw new UnsupportedOperationException("this store has no tasks");
+    }
+
+    default CompletableFuture<Boolean> areTasksDone(String name, int count) {
+        throw new UnsupportedOperationException("this store has no tasks");
     }
 
     CompletableFuture<?> checkpoint(long round);

@@ -2,11 +2,13 @@ package io.muster.bench.store;
 
 import io.muster.client.Counter;
 import io.muster.client.Muster;
+import io.muster.client.Task;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,34 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     @Override
     public void sideBySide(Runnable calls) {
         muster.sideBySide(calls);
+    }
+
+    @Override
+    public CompletableFuture<?> runTasks(
+            String name, int count, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
+        return muster.tasks(name, count).runAsync(task -> work.apply(task.index(), new TaskMerger(task)));
+    }
+
+    private record TaskMerger(Task task) implements Merger {
+        @Override
+        public CompletableFuture<?> merge(String map, String key, long[] values) {
+            return add(map, key, values);
+        }
+
+        @Override
+        public CompletableFuture<?> merge(String map, String key, double[] values) {
+            return add(map, key, values);
+        }
+
+        private CompletableFuture<?> add(String map, String key, Object values) {
+            task.map(map).merge(key, values);
+            return CompletableFuture.completedFuture(task);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Boolean> areTasksDone(String name, int count) {
+        return muster.tasks(name, count).awaitAsync(Duration.ZERO);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Digest;
 import io.muster.bench.store.Caller;
+import io.muster.bench.store.Merger;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -54,8 +55,8 @@ final class DoubleHistograms implements HistogramPool {
     }
 
     @Override
-    public CompletableFuture<?> merge(Caller caller, String map, String key, int histogram) {
-        return caller.merge(map, key, values[histogram]);
+    public CompletableFuture<?> merge(Merger merger, String map, String key, int histogram) {
+        return merger.merge(map, key, values[histogram]);
     }
 
     @Override

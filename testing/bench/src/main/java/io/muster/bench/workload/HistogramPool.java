@@ -2,6 +2,7 @@ package io.muster.bench.workload;
 
 import io.muster.bench.BenchOptions;
 import io.muster.bench.store.Caller;
+import io.muster.bench.store.Merger;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ interface HistogramPool {
 
     int size();
 
-    CompletableFuture<?> merge(Caller caller, String map, String key, int histogram);
+    CompletableFuture<?> merge(Merger merger, String map, String key, int histogram);
 
     CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline);
 

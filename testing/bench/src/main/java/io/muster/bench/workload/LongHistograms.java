@@ -3,6 +3,7 @@ package io.muster.bench.workload;
 import io.muster.bench.check.Digest;
 import io.muster.bench.check.Digest.Sample;
 import io.muster.bench.store.Caller;
+import io.muster.bench.store.Merger;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +29,8 @@ final class LongHistograms implements HistogramPool {
     }
 
     @Override
-    public CompletableFuture<?> merge(Caller caller, String map, String key, int histogram) {
-        return caller.merge(map, key, samples.get(histogram).values());
+    public CompletableFuture<?> merge(Merger merger, String map, String key, int histogram) {
+        return merger.merge(map, key, samples.get(histogram).values());
     }
 
     @Override

@@ -33,7 +33,7 @@ abstract class NamedWorkers implements Workload {
     }
 
     /** A name belongs to a connection, so workers that share one have generated ids, and no checkpoints or chains. */
-    final boolean isNamed() {
+    boolean isNamed() {
         return run.options().connections() == run.options().workers();
     }
 

@@ -6,10 +6,12 @@ import io.muster.bench.check.Completion;
 import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.store.Caller;
+import io.muster.bench.store.Merger;
 import io.muster.bench.workload.Lockstep.Round;
 import io.muster.protocol.Frames;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
@@ -18,13 +20,13 @@ import java.util.stream.IntStream;
  * The main job. Each worker claims, merges twice, waits and reads, one call after another, round after round. The calls
  * after the claim go as one chain, unless they are asked for one by one.
  */
-final class Rounds extends NamedWorkers {
+class Rounds extends NamedWorkers {
     private final BenchOptions options;
     private final CheckedCounters indices;
     private final List<String> mapNames;
 
     /** Real workers encode in processes of their own. Here, a large histogram would hold up a shared I/O thread. */
-    private final Executor encoders;
+    final Executor encoders;
 
     private List<Worker> workers = List.of();
 
@@ -54,15 +56,29 @@ final class Rounds extends NamedWorkers {
 
     @Override
     public void start() {
-        workers.forEach(Worker::claim);
+        workers.forEach(this::begin);
     }
 
-    private final class Worker {
-        private final Caller caller;
+    void begin(Worker worker) {
+        worker.claim();
+    }
+
+    /** Whether a wrong total after this round may be a later round's. */
+    CompletableFuture<Boolean> mayHaveBeenOvertaken(Caller reader, long round) {
+        return CompletableFuture.completedFuture(false);
+    }
+
+    CompletableFuture<?> merge(Merger merger, RoundPlan plan, int worker, int which) {
+        int merge = worker * RoundPlan.MERGES_PER_WORKER + which;
+        return pool.merge(merger, mapNames.get(plan.map(merge)), RoundPlan.KEYS.get(plan.key()), plan.histogram(merge));
+    }
+
+    final class Worker {
+        final Caller caller;
+        final boolean first;
         private final int number;
-        private final boolean first;
-        private Round round;
-        private RoundPlan plan;
+        Round round;
+        RoundPlan plan;
 
         Worker(Caller caller, int number, boolean first, Round round, RoundPlan plan) {
             this.caller = caller;
@@ -102,35 +118,41 @@ final class Rounds extends NamedWorkers {
         }
 
         private void merge(Caller merger, int which, Runnable then) {
-            int merge = number * RoundPlan.MERGES_PER_WORKER + which;
             Completion completion = lockstep.then(then);
-            pool.merge(merger, mapNames.get(plan.map(merge)), RoundPlan.KEYS.get(plan.key()), plan.histogram(merge))
+            Rounds.this
+                    .merge(merger, plan, number, which)
                     .whenComplete((_, failure) -> completion.completed(options.bytes(), failure));
         }
 
-        private void read(Caller reader) {
+        void read(Caller reader) {
             checkTotal(reader, RoundPlan.BUSIEST_MAP, plan.key(), lockstep.then(this::endRound));
         }
 
         void checkTotal(Caller reader, int map, int key, Completion completion) {
             pool.readDigest(reader, mapNames.get(map), RoundPlan.KEYS.get(key)).whenComplete((digest, failure) -> {
-                if (failure == null && digest != plan.total(map, key)) {
-                    run.findings()
-                            .violation("after round " + round.number + ", " + mapNames.get(map)
-                                    + " is not the sum of its merges");
+                if (failure != null || digest == plan.total(map, key)) {
+                    completion.completed(options.bytes(), failure);
+                    return;
                 }
-                completion.completed(options.bytes(), failure);
+                mayHaveBeenOvertaken(reader, round.number).whenComplete((overtaken, unknown) -> {
+                    if (unknown == null && !overtaken) {
+                        run.findings()
+                                .violation("after round " + round.number + ", " + mapNames.get(map)
+                                        + " is not the sum of its merges");
+                    }
+                    completion.completed(options.bytes(), unknown);
+                });
             });
         }
 
         private void endRound() {
-            if (round.pastLast() == 0) {
+            if (round.pastLast() >= 0) {
                 lockstep.workerStopped();
                 return;
             }
             round = round.next();
             plan = plan.next().join();
-            beginRound(caller, round.number, this::claim);
+            beginRound(caller, round.number, () -> begin(this));
         }
     }
 

@@ -30,6 +30,7 @@ public interface Workload {
         all.add(
                 switch (run.options().kind()) {
                     case ROUND -> new Rounds(run);
+                    case TASKS -> new TaskRounds(run);
                     case ALLREDUCE -> new Allreduce(run);
                     case MIX -> new Mix(run);
                     case HOT, SPREAD -> new Increments(run);

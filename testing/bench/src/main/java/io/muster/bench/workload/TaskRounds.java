@@ -1,0 +1,55 @@
+package io.muster.bench.workload;
+
+import io.muster.bench.store.Caller;
+import io.muster.bench.store.Merger;
+import io.muster.bench.workload.Lockstep.Round;
+import java.util.concurrent.CompletableFuture;
+
+/** The main job written with tasks: a set for each round with one task for each worker, and then the same read. */
+final class TaskRounds extends Rounds {
+    TaskRounds(Run run) {
+        super(run);
+    }
+
+    @Override
+    boolean isNamed() {
+        return false;
+    }
+
+    @Override
+    void begin(Worker worker) {
+        Round round = worker.round;
+        RoundPlan plan = worker.plan;
+        plan.next();
+        round.whenMayArrive(worker.first, () -> {
+            var done = lockstep.then(() -> {
+                round.next();
+                worker.read(worker.caller);
+            });
+            worker.caller
+                    .runTasks(nameOf(round.number), run.options().workers(), (task, merger) -> work(plan, task, merger))
+                    .whenComplete(
+                            (_, failure) -> done.completed(2 * run.options().bytes(), failure));
+        });
+    }
+
+    private CompletableFuture<?> work(RoundPlan plan, int task, Merger merger) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    for (int which = 0; which < RoundPlan.MERGES_PER_WORKER; which++) {
+                        merge(merger, plan, task, which);
+                    }
+                },
+                encoders);
+    }
+
+    /** Others may do a slow worker's task. Once they have finished the next round too, they merge into its key again. */
+    @Override
+    CompletableFuture<Boolean> mayHaveBeenOvertaken(Caller reader, long round) {
+        return reader.areTasksDone(nameOf(round + 1), run.options().workers());
+    }
+
+    private static String nameOf(long round) {
+        return "level-" + round;
+    }
+}
