@@ -290,6 +290,33 @@ class TaskSetTest {
     }
 
     @Test
+    void aWorkerThatHadNoTaskGetsOneThatWouldWaitBehindAnothers() {
+        count = 3;
+        hint = new long[0];
+        assertThat(claim("idle")).isEmpty();
+        Reply node = tasks.send("watch", 3, 1);
+        hint = new long[] {1, 2};
+        assertThat(claim("ada")).containsExactly(1);
+        pass(1);
+        assertThat(node.value()).isEqualTo(1L);
+        hint = new long[0];
+        assertThat(claim("idle")).containsExactly(2);
+    }
+
+    @Test
+    void nothingIsLateWhileAttemptsKeepComingIn() {
+        count = batchSize = 1000;
+        claim("fleet");
+        complete(LongStream.range(0, 500).toArray());
+        for (int task = 500; task < 510; task++) {
+            pass(200);
+            renew("fleet", task);
+            assertThat(claim("idle")).isEmpty();
+            complete(task);
+        }
+    }
+
+    @Test
     void leasesKeepTheirLengthOnAnotherClock() {
         claim("ada");
         tasks.object.shiftTimes(500);

@@ -16,7 +16,6 @@ import java.util.List;
  */
 final class Batch {
     final List<Caller> members = new ArrayList<>();
-    final IntSet tasks = new IntOpenHashSet();
     final Piles piles;
     final long openedAt;
 
@@ -27,6 +26,10 @@ final class Batch {
 
     boolean sealed;
 
+    /** Whether a member could be doing another task. */
+    boolean hurried;
+
+    private final IntSet tasks = new IntOpenHashSet();
     private final Desk desk;
 
     Batch(Desk desk, Piles piles, long now) {
@@ -35,10 +38,12 @@ final class Batch {
         openedAt = now;
     }
 
-    void add(Caller member, long now) {
+    /** Returns false for a second attempt at a task, which shares the fate of the first and must add no writes. */
+    boolean add(Caller member, long now) {
         members.add(member);
-        tasks.add(member.task);
         lastJoinedAt = now;
+        hurried |= member.hasMoreToDo;
+        return tasks.add(member.task);
     }
 
     void send(Port port) {
@@ -61,7 +66,8 @@ final class Batch {
 
     /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
     void commit(Port port, long id, long[] receipts, byte[] again) {
-        long[] numbers = members.stream().mapToLong(member -> member.task).toArray();
+        long[] numbers =
+                members.stream().mapToLong(member -> member.task).distinct().toArray();
         StagedBatch staged = new StagedBatch(port, desk.set, id, receipts, this::moveOn);
         var decide = desk.set.operation("decide", desk.count, id, numbers, receipts);
         port.callOnce(desk.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {

@@ -36,6 +36,9 @@ final class Caller {
 
     int tasksWanted;
 
+    /** False once it has done all the tasks that it asked for. */
+    boolean hasMoreToDo = true;
+
     /** What it is told. It is set by whoever takes the caller from its desk. */
     private byte[] result = SEND_AGAIN;
 

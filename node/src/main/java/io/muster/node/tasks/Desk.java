@@ -2,8 +2,9 @@ package io.muster.node.tasks;
 
 import io.muster.objects.Results;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /**
  * Gathers the attempts that a node's workers make at one set's tasks into batches. All the node's relays share it. Its
@@ -16,6 +17,9 @@ final class Desk {
     /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
     private static final long NANOS_PER_BYTE = 4;
 
+    /** Longer than the gaps within a burst of attempts. */
+    private static final long LULL_NANOS = 3_000_000;
+
     private static final long LONGEST_WAIT_NANOS = 100_000_000;
 
     /** How often a batch that waits for the one before it looks again. */
@@ -27,10 +31,15 @@ final class Desk {
     private final TaskDesks node;
     private final Claims claims;
 
-    /** An attempt that another may beat would take its whole batch with it, so those are kept apart. */
-    private @Nullable Batch contested;
+    /** One attempt that is beaten takes its whole batch with it, so those that run that risk are kept apart. */
+    private enum Kind {
+        FIRST,
+        RESENT,
+        DUPLICATE
+    }
 
-    private @Nullable Batch uncontested;
+    private final Map<Kind, Batch> open = new EnumMap<>(Kind.class);
+
     private int batchesUnderWay;
     private long usedAt;
 
@@ -50,8 +59,14 @@ final class Desk {
 
     /** Keeps none of the writes' bytes. */
     void finish(Caller caller, List<Write> writes) {
-        Batch batch = join(caller);
-        batch.piles.add(writes);
+        Batch batch;
+        boolean counts;
+        synchronized (this) {
+            batch = batchFor(caller);
+            counts = batch.add(caller, usedAt);
+            batch.adding++;
+        }
+        batch.piles.add(counts ? writes : List.of());
         synchronized (this) {
             if (--batch.adding == 0 && batch.sealed) {
                 caller.port.atEndOfTurn(() -> batch.send(caller.port));
@@ -70,29 +85,20 @@ final class Desk {
         batch.commit(caller.port, id, receipts, Results.of(false));
     }
 
-    private synchronized Batch join(Caller caller) {
+    private Batch batchFor(Caller caller) {
         usedAt = node.nanos();
-        boolean isContested = claims.hasReturned(caller.worker) || caller.isRetry;
-        Batch batch = isContested ? contested : uncontested;
-        if (batch != null && batch.tasks.contains(caller.task)) {
-            seal(caller.port, batch);
-            batch = null;
-        }
-        if (batch == null) {
+        Kind kind = claims.hasReturned(caller.worker) ? Kind.DUPLICATE : caller.isRetry ? Kind.RESENT : Kind.FIRST;
+        return open.computeIfAbsent(kind, _ -> {
             Batch opened = new Batch(this, node.newPiles(), usedAt);
             caller.port.poll(() -> sealIfDue(caller.port, opened));
-            contested = isContested ? opened : contested;
-            uncontested = isContested ? uncontested : opened;
-            batch = opened;
-        }
-        batch.add(caller, usedAt);
-        batch.adding++;
-        return batch;
+            return opened;
+        });
     }
 
     /** The timer is left to the thread that opened a batch, unless there is a reason to look at it now. */
     void sealThoseDue(Port port, boolean byTimeToo) {
-        for (Batch batch : new Batch[] {contested, uncontested}) {
+        for (Kind kind : Kind.values()) {
+            Batch batch = open.get(kind);
             if (batch != null && (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0))) {
                 seal(port, batch);
             }
@@ -122,8 +128,10 @@ final class Desk {
         long now = node.nanos();
         long cost = NANOS_PER_BYTE * batch.piles.bytes();
         long left = batch.lastJoinedAt + cost / 2 - now;
-        if (!claims.isExhausted()) {
+        if (batch.hurried && !claims.isExhausted()) {
             left = Math.min(left, batch.openedAt + 4 * cost - now);
+        } else {
+            left += LULL_NANOS;
         }
         if (batchesUnderWay > (cost < RETRY_NANOS ? 1 : 0)) {
             left = Math.max(left, RETRY_NANOS);
@@ -131,12 +139,10 @@ final class Desk {
         return Math.min(left, batch.openedAt + LONGEST_WAIT_NANOS - now);
     }
 
-    @SuppressWarnings("ReferenceEquality")
     private void seal(Port port, Batch batch) {
         batch.sealed = true;
         batchesUnderWay++;
-        contested = contested == batch ? null : contested;
-        uncontested = uncontested == batch ? null : uncontested;
+        open.values().remove(batch);
         if (batch.adding == 0) {
             port.atEndOfTurn(() -> batch.send(port));
         }
@@ -174,8 +180,7 @@ final class Desk {
     /** Whether nobody waits here, and nobody has come since then. A desk that is dropped too soon still works. */
     synchronized boolean isUnusedSince(long time) {
         return batchesUnderWay == 0
-                && contested == null
-                && uncontested == null
+                && open.isEmpty()
                 && claims.isEmpty()
                 && (usedAt - time < 0 || !claims.expectsAttempts());
     }

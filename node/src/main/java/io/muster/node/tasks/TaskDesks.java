@@ -154,6 +154,8 @@ public final class TaskDesks {
         Values.write(out, caller.worker);
         caller.claim = out.raw(in.array(), start, in.position() - start).toArray();
         caller.tasksWanted = claim.tasks();
+        long[] hint = claim.hint();
+        caller.hasMoreToDo = hint == null || hint.length > 0;
     }
 
     private Desk deskOf(Key key) {

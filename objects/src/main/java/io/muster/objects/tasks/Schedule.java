@@ -21,10 +21,11 @@ final class Schedule {
     static final long NEVER = Long.MAX_VALUE;
 
     static final int PROGRESS = 9;
-    private static final int CLAIMED = 10;
+    private static final int TAKEN = 10;
     private static final int TASK = 11;
     private static final int LEASE = 12;
     private static final int OFFERED = 13;
+    private static final int SPARE = 19;
 
     private static final int DEFAULT_MAX_ATTEMPTS = 10;
     private static final int MAX_OPEN = 1_000_000;
@@ -36,20 +37,16 @@ final class Schedule {
     private static final int REVIEWED_PER_MILLI = 200;
     private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
 
-    private final Claimed claimed = new Claimed();
+    private final Unclaimed unclaimed;
     private final Holdings holdings = new Holdings();
     private final Pace pace = new Pace();
 
     /** The open tasks that wanted another attempt at the last review. */
     private final Set<Integer> offered = new LinkedHashSet<>();
 
-    private int count;
     private boolean duplicates = true;
     private int maxAttempts = DEFAULT_MAX_ATTEMPTS;
     private long reviewAt = NEVER;
-
-    /** The grace begins when the first worker finds none of the tasks that it would like. */
-    private long graceEndsAt = NEVER;
 
     /** A task has used up its attempts. The message is for the set's driver. */
     static final class Hopeless extends Exception {
@@ -61,23 +58,23 @@ final class Schedule {
     }
 
     Schedule(int count) {
-        this.count = count;
+        unclaimed = new Unclaimed(count);
     }
 
     /** For a set of format 2, which handed out its tasks in order. */
     static Schedule withWon(int count, int end) {
         Schedule schedule = new Schedule(count);
-        schedule.claimed.addAllBelow(end);
+        schedule.unclaimed.takeAllBelow(end);
         schedule.reviewAt = 0;
         return schedule;
     }
 
     int unclaimed() {
-        return count - claimed.size();
+        return unclaimed.size();
     }
 
     boolean isWon(int task) {
-        return claimed.contains(task) && holdings.task(task) == null;
+        return !unclaimed.contains(task) && holdings.task(task) == null;
     }
 
     boolean isWorking(long worker) {
@@ -106,7 +103,8 @@ final class Schedule {
             return held.tasks;
         }
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
-        addUnclaimed(lease, claim, now);
+        int room = Math.min(claim.tasks(), MAX_OPEN - holdings.tasks().size());
+        unclaimed.pick(claim, room, pace, now, index -> lease.add(open(index)));
         if (lease.tasks.isEmpty() && !offered.isEmpty()) {
             addOffered(lease, claim, now);
         }
@@ -119,25 +117,6 @@ final class Schedule {
             reviewAt = Math.min(reviewAt, Math.min(lease.expiry, wantedAt(lease.tasks.get(0))));
         }
         return lease.tasks;
-    }
-
-    private void addUnclaimed(Lease lease, Claim claim, long now) {
-        int room = Math.min(claim.tasks(), MAX_OPEN - holdings.tasks().size());
-        long[] hint = claim.hint();
-        if (hint != null) {
-            for (int i = 0; i < hint.length && lease.tasks.size() < room; i++) {
-                if (hint[i] >= 0 && hint[i] < count && !claimed.contains((int) hint[i])) {
-                    lease.add(open((int) hint[i]));
-                }
-            }
-            if (!lease.tasks.isEmpty()) {
-                return;
-            }
-            graceEndsAt = graceEndsAt == NEVER ? now + pace.graceMillis(unclaimed()) : graceEndsAt;
-        }
-        while ((hint == null || now >= graceEndsAt) && lease.tasks.size() < room && unclaimed() > 0) {
-            lease.add(open(claimed.next()));
-        }
     }
 
     /** A task that has failed or is running elsewhere goes alone, so that no others are stuck behind it. */
@@ -167,7 +146,7 @@ final class Schedule {
     }
 
     OpenTask open(int index) {
-        claimed.add(index);
+        unclaimed.take(index);
         return holdings.open(new OpenTask(index));
     }
 
@@ -181,15 +160,20 @@ final class Schedule {
             return NEVER;
         }
         long leaseMillis = task.leases.get(task.leases.size() - 1).millis;
-        long late = pace.lateAfterMillis(leaseMillis, holdings.tasks().size());
-        return Math.max(task.retryAt(), task.grantedAt + (late << 2 * Math.min(Math.max(0, holders - 2), 8)));
+        long lateAt = task.grantedAt + (pace.lateAfterMillis(leaseMillis) << 2 * Math.min(Math.max(0, holders - 2), 8));
+        return Math.max(
+                Math.max(task.retryAt(), lateAt),
+                pace.stalledAt(holdings.tasks().size()));
     }
 
     void win(int index, long now) {
         OpenTask task = holdings.task(index);
         if (task == null) {
-            claimed.add(index);
+            unclaimed.take(index);
             return;
+        }
+        if (task.attempts == 1) {
+            pace.onProgress(now);
         }
         pace.add(now - task.grantedAt);
         holdings.close(task);
@@ -197,6 +181,11 @@ final class Schedule {
             offered.remove(index);
         }
         reviewSoon(now); // The others may be late by the new pace.
+    }
+
+    /** A batch was refused for another task's sake, and attempts that had arrived in time must come again. */
+    void onSentBack(long now) {
+        pace.onProgress(now);
     }
 
     /** Returns whether the worker holds any of these tasks. It keeps alive no lease that it has not heard of. */
@@ -273,12 +262,11 @@ final class Schedule {
 
     /** When idle workers should claim again, if no review comes first. */
     long workAt(long now) {
-        boolean fresh = unclaimed() > 0 && holdings.tasks().size() < MAX_OPEN;
-        return !offered.isEmpty() || (fresh && graceEndsAt == NEVER) ? now : fresh ? graceEndsAt : NEVER;
+        return !offered.isEmpty() ? now : holdings.tasks().size() < MAX_OPEN ? unclaimed.availableAt(now) : NEVER;
     }
 
     long available(long now) {
-        return offered.size() + (graceEndsAt == NEVER || now >= graceEndsAt ? (long) unclaimed() : 0);
+        return offered.size() + unclaimed.available(now);
     }
 
     void describe(Map<String, Object> status, long now) {
@@ -301,15 +289,17 @@ final class Schedule {
 
     void shiftTimes(long millis) {
         holdings.shiftTimes(millis);
+        pace.shiftTimes(millis);
         reviewAt = 0;
-        graceEndsAt = NEVER;
+        unclaimed.shiftTimes(millis);
     }
 
     void save(Records records) {
         ByteWriter progress =
-                new ByteWriter().varint(count).varint(claimed.next()).bool(duplicates);
-        pace.write(progress.varint(maxAttempts).varint(reviewAt).varint(graceEndsAt));
-        claimed.saveAbove(records.add(PROGRESS, progress), CLAIMED);
+                new ByteWriter().bool(duplicates).varint(maxAttempts).varint(reviewAt);
+        pace.write(progress);
+        unclaimed.write(progress);
+        unclaimed.save(records.add(PROGRESS, progress), TAKEN, SPARE);
         holdings.save(records, TASK, LEASE);
         records.add(OFFERED, offered.stream().mapToLong(task -> task).toArray());
     }
@@ -317,15 +307,14 @@ final class Schedule {
     void restore(int tag, ByteReader in) {
         switch (tag) {
             case PROGRESS -> {
-                count = in.natural();
-                claimed.addAllBelow(in.natural());
                 duplicates = in.bool();
                 maxAttempts = in.natural();
                 reviewAt = in.varint();
-                graceEndsAt = in.varint();
                 pace.restore(in);
+                unclaimed.restore(in);
             }
-            case CLAIMED -> claimed.add(in.natural());
+            case TAKEN -> unclaimed.take(in.natural());
+            case SPARE -> unclaimed.restoreSpare(in.natural());
             case TASK -> holdings.open(OpenTask.read(in));
             case LEASE -> holdings.restoreLease(in);
             case OFFERED -> offered.add(in.natural());
@@ -334,6 +323,6 @@ final class Schedule {
     }
 
     long bytes() {
-        return 400 + claimed.bytes() + holdings.bytes() + 64L * offered.size();
+        return 400 + unclaimed.bytes() + holdings.bytes() + 64L * offered.size();
     }
 }

@@ -236,6 +236,8 @@ public final class TaskSet implements LiveObject {
                 Arrays.stream(tasks).forEach(task -> live.win((int) task, call.now()));
                 commits.commit(batch, tasks.length, receipts, call.now());
                 done += receipts.length == 0 ? commits.complete(batch) : 0;
+            } else if (live != null && lost.length < tasks.length) {
+                live.onSentBack(call.now());
             }
         }
         LongStream head = LongStream.of(committed ? 1 : 0, live == null ? 0 : live.unclaimed());
