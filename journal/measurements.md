@@ -31,7 +31,7 @@ claim in its chain, as `bench/yardstick/MusterRound.java` does by default. The y
 | 4 KiB of longs | 51 (51-62) | 58 (56-61) | 38 (37-46) | 19 (19-22) | Within 1.5 times the floor: **missed**, at 2.7 |
 
 The p99 is 1.2 to 1.6 times the median. Unnamed workers that make their calls one by one take 196 ms (186-209) at 32 KiB. A round of
-[tasks](../docs/tasks.md) takes 109 to 119 ms, beside 59 to 66 for one with a barrier (`bench/TaskRound.java`).
+[tasks](../docs/tasks.md) takes 109 to 119 ms, beside 59 to 66 for one with a barrier (`bench/TaskRound.java`, since replaced by `muster bench tasks`).
 
 These are single runs, from `muster bench` unless the yardstick is named:
 

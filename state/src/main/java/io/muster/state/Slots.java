@@ -4,6 +4,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Where objects live. A name hashes to a slot, a group owns a range of slots, and a group's id is its first slot. A
@@ -80,7 +81,7 @@ public final class Slots {
     static boolean isStaged(byte[] name, int offset, int length) {
         return length > STAGED_BYTES.length + DIGITS
                 && name[offset] == Operation.SYSTEM_PREFIX
-                && Names.equal(STAGED_BYTES, name, offset, STAGED_BYTES.length);
+                && Arrays.equals(name, offset, offset + STAGED_BYTES.length, STAGED_BYTES, 0, STAGED_BYTES.length);
     }
 
     static long keyOfName(byte[] bytes, int offset, int length) {

@@ -3,7 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.node.tasks.Port;
+import io.muster.node.tasks.DeskPort;
 import io.muster.node.tasks.TaskDesks;
 import io.muster.protocol.ByteReader;
 import java.util.Objects;
@@ -82,7 +82,7 @@ public final class Relay {
         return new Session(this, connection, _ -> role, role);
     }
 
-    public Port taskPort() {
+    public DeskPort taskPort() {
         return tasks;
     }
 

@@ -1,7 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.node.tasks.Port;
+import io.muster.node.tasks.DeskPort;
 import io.muster.node.tasks.TaskDesks;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** A relay's part in tasks: it hands workers' calls to the node's desks, and makes the desks' own calls. */
-final class TaskPort implements Port {
+final class TaskPort implements DeskPort {
     private final Relay relay;
     private final TaskDesks desks;
     private final Executor thread;

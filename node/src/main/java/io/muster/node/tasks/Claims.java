@@ -38,8 +38,8 @@ final class Claims {
 
     private final Desk desk;
     private final TaskDesks node;
-    private final Deque<Caller> queued = new ArrayDeque<>();
-    private final SequencedSet<Caller> idle = new LinkedHashSet<>();
+    private final Deque<WorkerCall> queued = new ArrayDeque<>();
+    private final SequencedSet<WorkerCall> idle = new LinkedHashSet<>();
 
     /** The workers that were given tasks here and have not come back, and whether others may be doing the same task. */
     private final Map<Long, Boolean> working = new HashMap<>();
@@ -51,7 +51,7 @@ final class Claims {
     /** Whether every task has been handed out. */
     private boolean exhausted;
 
-    private long earliestDeadline = Caller.NO_DEADLINE;
+    private long earliestDeadline = WorkerCall.NO_DEADLINE;
     private boolean checkingLimits;
 
     Claims(Desk desk, TaskDesks node) {
@@ -85,8 +85,8 @@ final class Claims {
     }
 
     /** A first claim brings the worker's terms, and an earlier copy may have been granted, so those always go to the set. */
-    void add(Port port, Caller caller) {
-        if (exhausted && caller.task != Caller.NO_TASK && !caller.isRetry) {
+    void add(DeskPort port, WorkerCall caller) {
+        if (exhausted && caller.task != WorkerCall.NO_TASK && !caller.isRetry) {
             park(port, caller);
         } else {
             queued.add(caller);
@@ -96,32 +96,32 @@ final class Claims {
 
     /** The set has ended. */
     void end(byte[] result) {
-        Caller.answer(idle, result);
+        WorkerCall.answer(idle, result);
         idle.clear();
         working.clear();
     }
 
-    private void sendSoon(Port port) {
+    private void sendSoon(DeskPort port) {
         if (!sendDue) {
             sendDue = true;
             port.atEndOfTurn(() -> locked(() -> send(port)));
         }
     }
 
-    private void send(Port port) {
+    private void send(DeskPort port) {
         sendDue = false;
         while (!queued.isEmpty() && callsUnderWay < MOST_CALLS_UNDER_WAY) {
             ByteWriter grant = desk.set.operation("grant", desk.count);
-            List<Caller> callers = new ArrayList<>();
+            List<WorkerCall> callers = new ArrayList<>();
             for (int tasks = 0;
                     !queued.isEmpty() && grant.size() < MOST_BYTES_PER_CALL && tasks < MOST_TASKS_PER_CALL; ) {
-                Caller caller = queued.remove();
+                WorkerCall caller = queued.remove();
                 grant.raw(Objects.requireNonNull(caller.claim));
                 tasks += caller.tasksWanted;
                 callers.add(caller);
             }
             callsUnderWay++;
-            Runnable stuck = () -> locked(() -> List.of(callers, queued).forEach(Caller::moveOn));
+            Runnable stuck = () -> locked(() -> List.of(callers, queued).forEach(WorkerCall::moveOn));
             port.callOnce(
                     desk.set.namespace(),
                     NO_WAIT_LIMIT,
@@ -135,30 +135,30 @@ final class Claims {
                     desk.set.namespace(),
                     WATCH_MILLIS,
                     desk.set.operation("watch", desk.count, idle.size()),
-                    () -> locked(() -> Caller.moveOn(idle)),
+                    () -> locked(() -> WorkerCall.moveOn(idle)),
                     result -> locked(() -> onNews(port, result)));
         }
     }
 
-    private void onGrants(Port port, List<Caller> callers, byte[] result) {
+    private void onGrants(DeskPort port, List<WorkerCall> callers, byte[] result) {
         callsUnderWay--;
         if (!SetAddress.isOk(result)) {
-            Caller.fail(callers, result);
+            WorkerCall.fail(callers, result);
         } else if (SetAddress.valueOf(result) instanceof long[] grants) {
             handOut(port, callers, grants);
         } else {
-            Caller.answer(callers, Results.NULL);
+            WorkerCall.answer(callers, Results.NULL);
             end(Results.NULL);
         }
         sendSoon(port);
         desk.sealThoseDue(port, false);
     }
 
-    private void handOut(Port port, List<Caller> callers, long[] grants) {
-        List<Caller> served = new ArrayList<>();
-        Map<Caller, byte[]> results = new IdentityHashMap<>(callers.size());
+    private void handOut(DeskPort port, List<WorkerCall> callers, long[] grants) {
+        List<WorkerCall> served = new ArrayList<>();
+        IdentityHashMap<WorkerCall, byte[]> results = new IdentityHashMap<>(callers.size());
         int at = 1;
-        for (Caller caller : callers) {
+        for (WorkerCall caller : callers) {
             int tasks = (int) grants[at++];
             if (tasks == 0) {
                 park(port, caller);
@@ -170,31 +170,31 @@ final class Claims {
             at += tasks;
         }
         noteUnclaimed(grants[0]);
-        Caller.answer(served, caller -> Objects.requireNonNull(results.get(caller)));
+        WorkerCall.answer(served, caller -> Objects.requireNonNull(results.get(caller)));
     }
 
-    private void onNews(Port port, byte[] result) {
+    private void onNews(DeskPort port, byte[] result) {
         watching = false;
         idle.removeIf(caller -> caller.gone.getAsBoolean());
         if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long wanted) {
-            List<Caller> woken = new ArrayList<>();
+            List<WorkerCall> woken = new ArrayList<>();
             while (woken.size() < wanted && !idle.isEmpty()) {
                 woken.add(idle.removeFirst());
             }
-            Caller.answer(woken, NO_TASKS);
+            WorkerCall.answer(woken, NO_TASKS);
         } else if (SetAddress.isOk(result)) {
             end(Results.NULL);
         } else if (result[0] != Status.WAIT_LIMIT.code()) {
-            Caller.fail(idle, result);
+            WorkerCall.fail(idle, result);
             idle.clear();
         }
         sendSoon(port);
     }
 
-    private void park(Port port, Caller caller) {
+    private void park(DeskPort port, WorkerCall caller) {
         idle.add(caller);
         earliestDeadline = Math.min(earliestDeadline, caller.deadline);
-        if (caller.deadline != Caller.NO_DEADLINE && !checkingLimits) {
+        if (caller.deadline != WorkerCall.NO_DEADLINE && !checkingLimits) {
             checkingLimits = true;
             port.poll(this::checkLimits);
         }
@@ -205,15 +205,15 @@ final class Claims {
         synchronized (desk) {
             long now = node.nanos();
             if (now >= earliestDeadline) {
-                List<Caller> over =
+                List<WorkerCall> over =
                         idle.stream().filter(caller -> caller.deadline <= now).toList();
                 over.forEach(idle::remove);
-                Caller.answer(over, caller -> caller.task == Caller.NO_TASK ? WAIT_LIMIT : NO_TASKS);
+                WorkerCall.answer(over, caller -> caller.task == WorkerCall.NO_TASK ? WAIT_LIMIT : NO_TASKS);
                 earliestDeadline =
-                        idle.stream().mapToLong(caller -> caller.deadline).min().orElse(Caller.NO_DEADLINE);
+                        idle.stream().mapToLong(caller -> caller.deadline).min().orElse(WorkerCall.NO_DEADLINE);
             }
-            earliestDeadline = idle.isEmpty() ? Caller.NO_DEADLINE : earliestDeadline;
-            checkingLimits = earliestDeadline != Caller.NO_DEADLINE;
+            earliestDeadline = idle.isEmpty() ? WorkerCall.NO_DEADLINE : earliestDeadline;
+            checkingLimits = earliestDeadline != WorkerCall.NO_DEADLINE;
             return !checkingLimits
                     ? -1
                     : earliestDeadline - now > LIMIT_CHECK_NANOS ? Long.MAX_VALUE : earliestDeadline - now;

@@ -38,7 +38,7 @@ final class Desk {
         DUPLICATE
     }
 
-    private final Map<Kind, Batch> open = new EnumMap<>(Kind.class);
+    private final Map<Kind, AttemptBatch> open = new EnumMap<>(Kind.class);
 
     private int batchesUnderWay;
     private long usedAt;
@@ -51,15 +51,15 @@ final class Desk {
         usedAt = node.nanos();
     }
 
-    synchronized void claim(Caller caller) {
+    synchronized void claim(WorkerCall caller) {
         usedAt = node.nanos();
         claims.hasReturned(caller.worker);
         claims.add(caller.port, caller);
     }
 
     /** Keeps none of the writes' bytes. */
-    void finish(Caller caller, List<Write> writes) {
-        Batch batch;
+    void finish(WorkerCall caller, List<TaskWrite> writes) {
+        AttemptBatch batch;
         boolean counts;
         synchronized (this) {
             batch = batchFor(caller);
@@ -76,36 +76,36 @@ final class Desk {
     }
 
     /** For an attempt that was too large for one call, and has been staged in parts as a batch of its own. */
-    synchronized void finishStaged(Caller caller, long id, long[] receipts) {
+    synchronized void finishStaged(WorkerCall caller, long id, long[] receipts) {
         usedAt = node.nanos();
         claims.hasReturned(caller.worker);
-        Batch batch = new Batch(this, node.newPiles(), usedAt);
+        AttemptBatch batch = new AttemptBatch(this, node.newPiles(), usedAt);
         batch.add(caller, usedAt);
         batchesUnderWay++;
         batch.commit(caller.port, id, receipts, Results.of(false));
     }
 
-    private Batch batchFor(Caller caller) {
+    private AttemptBatch batchFor(WorkerCall caller) {
         usedAt = node.nanos();
         Kind kind = claims.hasReturned(caller.worker) ? Kind.DUPLICATE : caller.isRetry ? Kind.RESENT : Kind.FIRST;
         return open.computeIfAbsent(kind, _ -> {
-            Batch opened = new Batch(this, node.newPiles(), usedAt);
+            AttemptBatch opened = new AttemptBatch(this, node.newPiles(), usedAt);
             caller.port.poll(() -> sealIfDue(caller.port, opened));
             return opened;
         });
     }
 
     /** The timer is left to the thread that opened a batch, unless there is a reason to look at it now. */
-    void sealThoseDue(Port port, boolean byTimeToo) {
+    void sealThoseDue(DeskPort port, boolean byTimeToo) {
         for (Kind kind : Kind.values()) {
-            Batch batch = open.get(kind);
+            AttemptBatch batch = open.get(kind);
             if (batch != null && (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0))) {
                 seal(port, batch);
             }
         }
     }
 
-    private synchronized long sealIfDue(Port port, Batch batch) {
+    private synchronized long sealIfDue(DeskPort port, AttemptBatch batch) {
         long left = batch.sealed || isComplete(batch) ? 0 : nanosLeft(batch);
         if (left <= 0 && !batch.sealed) {
             seal(port, batch);
@@ -113,7 +113,7 @@ final class Desk {
         return left <= 0 ? -1 : left;
     }
 
-    private boolean isComplete(Batch batch) {
+    private boolean isComplete(AttemptBatch batch) {
         return !claims.expectsAttempts()
                 || batch.members.size() >= MOST_MEMBERS
                 || batch.piles.size() >= MOST_PILES
@@ -124,22 +124,19 @@ final class Desk {
      * The fallback, for when workers that were given tasks are slow or dead. While tasks are left to claim, waiting keeps
      * workers from them, so it is cut shorter.
      */
-    private long nanosLeft(Batch batch) {
+    private long nanosLeft(AttemptBatch batch) {
         long now = node.nanos();
         long cost = NANOS_PER_BYTE * batch.piles.bytes();
         long left = batch.lastJoinedAt + cost / 2 - now;
-        if (batch.hurried && !claims.isExhausted()) {
-            left = Math.min(left, batch.openedAt + 4 * cost - now);
-        } else {
-            left += LULL_NANOS;
-        }
+        boolean hurried = batch.hurried && !claims.isExhausted();
+        left = hurried ? Math.min(left, batch.openedAt + 4 * cost - now) : left + LULL_NANOS;
         if (batchesUnderWay > (cost < RETRY_NANOS ? 1 : 0)) {
             left = Math.max(left, RETRY_NANOS);
         }
-        return Math.min(left, batch.openedAt + LONGEST_WAIT_NANOS - now);
+        return Math.min(left, batch.openedAt + LONGEST_WAIT_NANOS + (hurried ? 0 : 8 * cost) - now);
     }
 
-    private void seal(Port port, Batch batch) {
+    private void seal(DeskPort port, AttemptBatch batch) {
         batch.sealed = true;
         batchesUnderWay++;
         open.values().remove(batch);
@@ -152,19 +149,19 @@ final class Desk {
         claims.noteUnclaimed(unclaimed);
     }
 
-    synchronized void expectAgain(List<Caller> callers) {
+    synchronized void expectAgain(List<WorkerCall> callers) {
         callers.forEach(caller -> claims.expect(caller.worker));
     }
 
     /** A batch has ended, and the tasks of these members are done, by their attempts or by others'. */
-    synchronized void onEnded(Port port, List<Caller> members, boolean allDone) {
+    synchronized void onEnded(DeskPort port, List<WorkerCall> members, boolean allDone) {
         batchesUnderWay--;
         if (allDone) {
-            Caller.answer(members, Results.NULL);
+            WorkerCall.answer(members, Results.NULL);
             claims.end(Results.NULL);
         } else {
-            List<Caller> leaving = new ArrayList<>();
-            for (Caller member : members) {
+            List<WorkerCall> leaving = new ArrayList<>();
+            for (WorkerCall member : members) {
                 if (member.claim == null) {
                     leaving.add(member);
                     claims.expect(member.worker); // It has more tasks, unless it is leaving.
@@ -172,7 +169,7 @@ final class Desk {
                     claims.add(port, member);
                 }
             }
-            Caller.answer(leaving, Claims.NO_TASKS);
+            WorkerCall.answer(leaving, Claims.NO_TASKS);
         }
         sealThoseDue(port, true);
     }

@@ -20,10 +20,9 @@ import java.util.stream.Collectors;
 public final class LooseEnds {
     private static final long SEARCH_EVERY_MILLIS = 250;
     private static final int MOST_UNDER_WAY = 256;
-    private static final Runnable STAY = () -> {};
 
     private final TaskDesks desks;
-    private final Port port;
+    private final DeskPort port;
     private final Supplier<List<LooseEnd>> search;
     private final Set<Job> underWay = new HashSet<>();
     private long nextSearchAt;
@@ -34,7 +33,7 @@ public final class LooseEnds {
         }
     }
 
-    public LooseEnds(TaskDesks desks, Port port, Supplier<List<LooseEnd>> search) {
+    public LooseEnds(TaskDesks desks, DeskPort port, Supplier<List<LooseEnd>> search) {
         this.desks = desks;
         this.port = port;
         this.search = search;
@@ -55,7 +54,7 @@ public final class LooseEnds {
             if (alike < MOST_UNDER_WAY && underWay.add(job)) {
                 switch (ends.getFirst()) {
                     case LooseEnd.Unapplied batch ->
-                        new StagedBatch(port, job.set, job.batch, batch.receipts(), STAY)
+                        new StagedBatch(port, job.set, job.batch, batch.receipts(), () -> {})
                                 .apply(_ -> underWay.remove(job));
                     case LooseEnd.Unsettled piece -> settle(job, piece.worker(), ends);
                 }
@@ -66,7 +65,11 @@ public final class LooseEnds {
     /** If the name is not a set's, there is nobody to commit the batch. */
     private void settle(Job job, long worker, List<LooseEnd> pieces) {
         port.callOnce(
-                job.set.namespace(), NO_WAIT_LIMIT, job.set.operation("settle", job.batch, worker), STAY, result -> {
+                job.set.namespace(),
+                NO_WAIT_LIMIT,
+                job.set.operation("settle", job.batch, worker),
+                () -> {},
+                result -> {
                     underWay.remove(job);
                     if (SetAddress.isOk(result)
                             ? Boolean.FALSE.equals(SetAddress.valueOf(result))
@@ -74,8 +77,8 @@ public final class LooseEnds {
                         LongArrayList receipts = new LongArrayList();
                         pieces.stream()
                                 .map(LooseEnd.Unsettled.class::cast)
-                                .forEach(piece -> new Receipt(piece.turn(), piece.slot(), 0).addTo(receipts));
-                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), STAY).discard();
+                                .forEach(piece -> new StagedPiece(piece.turn(), piece.slot(), 0).addTo(receipts));
+                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {}).discard();
                     }
                 });
     }

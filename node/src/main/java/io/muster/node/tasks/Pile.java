@@ -34,7 +34,7 @@ final class Pile {
         private final int growth;
         private long weight;
 
-        private Entry(Write write) {
+        private Entry(TaskWrite write) {
             total = write.partial();
             growth = write.growth();
             int length = total == null ? write.length() : write.namesLength();
@@ -61,7 +61,8 @@ final class Pile {
         }
 
         synchronized void writeTo(ByteWriter out) {
-            int begun = Staging.beginWrite(out, total != null, total == null ? growth : Write.growthOf(total, weight));
+            int begun =
+                    Staging.beginWrite(out, total != null, total == null ? growth : TaskWrite.growthOf(total, weight));
             out.raw(bytes);
             if (total != null) {
                 total.writeTo(out);
@@ -71,7 +72,7 @@ final class Pile {
     }
 
     /** Keeps none of the write's bytes. Returns how many it has gained. */
-    long add(Write write) {
+    long add(TaskWrite write) {
         Partial partial = write.partial();
         Target target = partial == null ? null : new Target(write.object(), partial.target());
         Entry open = target == null ? null : totalFor(target);

@@ -38,9 +38,9 @@ final class Piles {
         this.nodeBytes = nodeBytes;
     }
 
-    void add(List<Write> writes) {
+    void add(List<TaskWrite> writes) {
         long gained = 0;
-        for (Write write : writes) {
+        for (TaskWrite write : writes) {
             gained += piles.computeIfAbsent(new Place(write.step(), write.slot()), _ -> new Pile())
                     .add(write);
         }
@@ -57,7 +57,8 @@ final class Piles {
     }
 
     /** Stages every piece at once. Nothing more may be added. */
-    void stage(Port port, SetAddress set, long batch, int part, long worker, Runnable stuck, Consumer<Staged> then) {
+    void stage(
+            DeskPort port, SetAddress set, long batch, int part, long worker, Runnable stuck, Consumer<Staged> then) {
         Receipts receipts = new Receipts(staged -> {
             nodeBytes.addAndGet(-bytes.get());
             then.accept(staged);
@@ -100,7 +101,7 @@ final class Piles {
             left++;
             return result -> {
                 if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long ticket) {
-                    new Receipt(turn, slot, ticket).addTo(receipts);
+                    new StagedPiece(turn, slot, ticket).addTo(receipts);
                 } else {
                     failure = result;
                 }

@@ -15,17 +15,17 @@ import java.util.function.Function;
  * has been applied, or can no longer matter. It runs on its port's thread.
  */
 final class StagedBatch {
-    private final Port port;
+    private final DeskPort port;
     private final SetAddress set;
     private final long batch;
-    private final List<Receipt> receipts;
+    private final List<StagedPiece> receipts;
     private final Runnable stuck;
 
-    StagedBatch(Port port, SetAddress set, long batch, long[] receipts, Runnable stuck) {
+    StagedBatch(DeskPort port, SetAddress set, long batch, long[] receipts, Runnable stuck) {
         this.port = port;
         this.set = set;
         this.batch = batch;
-        this.receipts = Receipt.listOf(receipts);
+        this.receipts = StagedPiece.listOf(receipts);
         this.stuck = stuck;
     }
 
@@ -81,22 +81,23 @@ final class StagedBatch {
         return end;
     }
 
-    private ByteWriter applying(Receipt piece) {
+    private ByteWriter applying(StagedPiece piece) {
         return set.stagingCall(piece.slot(), Staging.APPLY, 0, batch, piece.turn(), piece.ticket());
     }
 
-    private ByteWriter discarding(Receipt piece) {
+    private ByteWriter discarding(StagedPiece piece) {
         return set.stagingCall(piece.slot(), Staging.DISCARD, 0, batch, piece.turn());
     }
 
     /** Goes on, once all have been answered, with the results that are not null. */
-    private void callEach(List<Receipt> pieces, Function<Receipt, ByteWriter> call, Consumer<List<byte[]>> then) {
+    private void callEach(
+            List<StagedPiece> pieces, Function<StagedPiece, ByteWriter> call, Consumer<List<byte[]>> then) {
         List<byte[]> problems = new ArrayList<>();
         int[] left = {pieces.size()};
         if (pieces.isEmpty()) {
             then.accept(problems);
         }
-        for (Receipt piece : pieces) {
+        for (StagedPiece piece : pieces) {
             port.call(call.apply(piece), stuck, result -> {
                 if (!SetAddress.isOk(result) || SetAddress.valueOf(result) != null) {
                     problems.add(result);

@@ -56,7 +56,7 @@ public final class TaskDesks {
     }
 
     /** Keeps none of the call's bytes. It is answered through the port. */
-    public void accept(CallView call, Port port, long tag, BooleanSupplier gone) {
+    public void accept(CallView call, DeskPort port, long tag, BooleanSupplier gone) {
         String method = call.method().toString();
         try {
             if (!WORKERS_METHODS.contains(method)) {
@@ -71,9 +71,9 @@ public final class TaskDesks {
             Key key = new Key(set, (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE));
             long limit = call.waitLimitMillis();
             long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
-                    ? Caller.NO_DEADLINE
+                    ? WorkerCall.NO_DEADLINE
                     : nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
-            Caller caller = new Caller(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
+            WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
             switch (method) {
                 case "claim" -> {
                     readClaim(caller, arguments, in);
@@ -90,10 +90,10 @@ public final class TaskDesks {
         }
     }
 
-    private void finish(Key key, Caller caller, Arguments arguments, ByteReader in) {
+    private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in) {
         caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
         long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
-        List<Write> writes = staged == null ? readWrites(arguments) : List.of();
+        List<TaskWrite> writes = staged == null ? readWrites(arguments) : List.of();
         if (in.hasMore()) {
             readClaim(caller, arguments, in);
         }
@@ -105,40 +105,41 @@ public final class TaskDesks {
     }
 
     /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
-    private void stage(SetAddress set, Caller caller, Arguments arguments) {
+    private void stage(SetAddress set, WorkerCall caller, Arguments arguments) {
         long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
         int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
-        List<Write> writes = readWrites(arguments);
+        List<TaskWrite> writes = readWrites(arguments);
         arguments.end();
-        long batch = given == 0 ? Batch.newId(caller.port) : given;
+        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
         Piles piles = newPiles();
         piles.add(writes);
-        List<Caller> callers = List.of(caller);
+        List<WorkerCall> callers = List.of(caller);
         caller.port.atEndOfTurn(() ->
-                piles.stage(caller.port, set, batch, part, caller.worker, () -> Caller.moveOn(callers), staged -> {
+                piles.stage(caller.port, set, batch, part, caller.worker, () -> WorkerCall.moveOn(callers), staged -> {
                     byte[] failure = staged.failure();
                     if (failure == null) {
                         LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
-                        Caller.answer(callers, Values.result(all.toArray()));
+                        WorkerCall.answer(callers, Values.result(all.toArray()));
                     } else {
-                        Caller.fail(callers, failure);
+                        WorkerCall.fail(callers, failure);
                     }
                 }));
     }
 
-    private List<Write> readWrites(Arguments arguments) {
+    private List<TaskWrite> readWrites(Arguments arguments) {
         if (heldBytes.get() > maxBytes) {
             throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
         }
-        return Write.readAll(arguments);
+        return TaskWrite.readAll(arguments);
     }
 
     private static long[] readStaged(Arguments arguments) {
         long[] staged = arguments.longs("WRITES");
-        boolean valid = staged.length % Receipt.LONGS == 1 && staged.length <= 1 + Receipt.LONGS * TaskCalls.MAX_WRITES;
+        boolean valid =
+                staged.length % StagedPiece.LONGS == 1 && staged.length <= 1 + StagedPiece.LONGS * TaskCalls.MAX_WRITES;
         if (!valid
                 || Arrays.stream(staged).anyMatch(number -> number < 0)
-                || Receipt.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
+                || StagedPiece.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
                         .anyMatch(receipt -> receipt.slot() >= Slots.COUNT)) {
             throw arguments.bad("WRITES must be a list, or a batch and the receipts that 'stage' returned for it");
         }
@@ -146,7 +147,7 @@ public final class TaskDesks {
     }
 
     /** It is checked here, since a bad one would spoil the call that it shares. */
-    private static void readClaim(Caller caller, Arguments arguments, ByteReader in) {
+    private static void readClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
         int start = in.position();
         Claim claim = Claim.read(caller.worker, arguments);
         arguments.end();

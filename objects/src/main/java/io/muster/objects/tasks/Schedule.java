@@ -160,7 +160,8 @@ final class Schedule {
             return NEVER;
         }
         long leaseMillis = task.leases.get(task.leases.size() - 1).millis;
-        long lateAt = task.grantedAt + (pace.lateAfterMillis(leaseMillis) << 2 * Math.min(Math.max(0, holders - 2), 8));
+        long lateAt =
+                task.grantedAt + (pace.lateAfterMillis(leaseMillis) << (2 * Math.min(Math.max(0, holders - 2), 8)));
         return Math.max(
                 Math.max(task.retryAt(), lateAt),
                 pace.stalledAt(holdings.tasks().size()));

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Names one staged piece of a batch. Pieces are applied turn by turn, and those of one turn side by side. */
-record Receipt(long turn, long slot, long ticket) {
+record StagedPiece(long turn, long slot, long ticket) {
     static final int LONGS = 3;
 
     void addTo(LongList receipts) {
@@ -16,10 +16,10 @@ record Receipt(long turn, long slot, long ticket) {
     }
 
     /** In the order of their turns. */
-    static List<Receipt> listOf(long[] receipts) {
+    static List<StagedPiece> listOf(long[] receipts) {
         return IntStream.range(0, receipts.length / LONGS)
-                .mapToObj(i -> new Receipt(receipts[LONGS * i], receipts[LONGS * i + 1], receipts[LONGS * i + 2]))
-                .sorted(Comparator.comparingLong(Receipt::turn))
+                .mapToObj(i -> new StagedPiece(receipts[LONGS * i], receipts[LONGS * i + 1], receipts[LONGS * i + 2]))
+                .sorted(Comparator.comparingLong(StagedPiece::turn))
                 .toList();
     }
 }

@@ -12,12 +12,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's call that waits at a desk. */
-final class Caller {
+final class WorkerCall {
     static final long NO_DEADLINE = Long.MAX_VALUE;
     static final int NO_TASK = -1;
     static final byte[] SEND_AGAIN = Status.LATER.result("the node has not kept the call's arguments");
 
-    final Port port;
+    final DeskPort port;
     final long tag;
     final long worker;
     final boolean isRetry;
@@ -42,7 +42,7 @@ final class Caller {
     /** What it is told. It is set by whoever takes the caller from its desk. */
     private byte[] result = SEND_AGAIN;
 
-    Caller(Port port, long tag, long worker, boolean isRetry, long deadline, BooleanSupplier gone) {
+    WorkerCall(DeskPort port, long tag, long worker, boolean isRetry, long deadline, BooleanSupplier gone) {
         this.port = port;
         this.tag = tag;
         this.worker = worker;
@@ -51,29 +51,29 @@ final class Caller {
         this.gone = gone;
     }
 
-    static void answer(Collection<Caller> callers, byte[] result) {
+    static void answer(Collection<WorkerCall> callers, byte[] result) {
         answer(callers, _ -> result);
     }
 
-    static void answer(Collection<Caller> callers, Function<Caller, byte[]> results) {
+    static void answer(Collection<WorkerCall> callers, Function<WorkerCall, byte[]> results) {
         callers.forEach(caller -> caller.result = results.apply(caller));
         onTheirThreads(callers, (port, caller) -> port.answer(caller.tag, caller.result));
     }
 
     /** Passes on the refusal of a call that was made for them. After any other failure, they must ask again. */
-    static void fail(Collection<Caller> callers, byte[] result) {
+    static void fail(Collection<WorkerCall> callers, byte[] result) {
         Status status = Status.of(result[0]);
         answer(
                 callers,
                 status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.DROPPED ? result : SEND_AGAIN);
     }
 
-    static void moveOn(Collection<Caller> callers) {
+    static void moveOn(Collection<WorkerCall> callers) {
         onTheirThreads(callers, (port, caller) -> port.moveOn(caller.tag));
     }
 
-    private static void onTheirThreads(Collection<Caller> callers, BiConsumer<Port, Caller> action) {
-        Map<Port, List<Caller>> byPort = new LinkedHashMap<>();
+    private static void onTheirThreads(Collection<WorkerCall> callers, BiConsumer<DeskPort, WorkerCall> action) {
+        Map<DeskPort, List<WorkerCall>> byPort = new LinkedHashMap<>();
         callers.forEach(caller ->
                 byPort.computeIfAbsent(caller.port, _ -> new ArrayList<>()).add(caller));
         byPort.forEach((port, own) -> port.execute(() -> own.forEach(caller -> action.accept(port, caller))));

@@ -14,8 +14,8 @@ import java.util.List;
  * Attempts at different tasks that count together or not at all, on their way from a desk to their objects. While it is
  * open, its desk's lock guards it. From then on it belongs to the thread that sends it.
  */
-final class Batch {
-    final List<Caller> members = new ArrayList<>();
+final class AttemptBatch {
+    final List<WorkerCall> members = new ArrayList<>();
     final Piles piles;
     final long openedAt;
 
@@ -32,26 +32,26 @@ final class Batch {
     private final IntSet tasks = new IntOpenHashSet();
     private final Desk desk;
 
-    Batch(Desk desk, Piles piles, long now) {
+    AttemptBatch(Desk desk, Piles piles, long now) {
         this.desk = desk;
         this.piles = piles;
         openedAt = now;
     }
 
     /** Returns false for a second attempt at a task, which shares the fate of the first and must add no writes. */
-    boolean add(Caller member, long now) {
+    boolean add(WorkerCall member, long now) {
         members.add(member);
         lastJoinedAt = now;
         hurried |= member.hasMoreToDo;
         return tasks.add(member.task);
     }
 
-    void send(Port port) {
+    void send(DeskPort port) {
         long id = newId(port);
         piles.stage(port, desk.set, id, 0, members.getFirst().worker, this::moveOn, staged -> {
             byte[] failure = staged.failure();
             if (failure == null) {
-                commit(port, id, staged.receipts(), Caller.SEND_AGAIN);
+                commit(port, id, staged.receipts(), WorkerCall.SEND_AGAIN);
             } else {
                 // Only this node knows of the batch, so nobody will ask for its commit.
                 new StagedBatch(port, desk.set, id, staged.receipts(), () -> {}).discard();
@@ -60,12 +60,12 @@ final class Batch {
         });
     }
 
-    static long newId(Port port) {
+    static long newId(DeskPort port) {
         return Math.max(1, port.random() & Long.MAX_VALUE);
     }
 
     /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
-    void commit(Port port, long id, long[] receipts, byte[] again) {
+    void commit(DeskPort port, long id, long[] receipts, byte[] again) {
         long[] numbers =
                 members.stream().mapToLong(member -> member.task).distinct().toArray();
         StagedBatch staged = new StagedBatch(port, desk.set, id, receipts, this::moveOn);
@@ -90,7 +90,7 @@ final class Batch {
         });
     }
 
-    private void applied(Port port, byte[] result) {
+    private void applied(DeskPort port, byte[] result) {
         if (SetAddress.isOk(result)) {
             desk.onEnded(port, members, Arrays.equals(result, Results.of(true)));
         } else {
@@ -99,27 +99,27 @@ final class Batch {
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(Port port, long[] decision, byte[] again) {
+    private void refused(DeskPort port, long[] decision, byte[] again) {
         IntSet lost = new IntOpenHashSet();
         for (int i = 2; i < decision.length; i++) {
             lost.add((int) decision[i]);
         }
-        List<Caller> others =
+        List<WorkerCall> others =
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
         desk.expectAgain(others);
-        Caller.answer(others, again);
+        WorkerCall.answer(others, again);
         desk.onEnded(
                 port,
                 members.stream().filter(member -> lost.contains(member.task)).toList(),
                 false);
     }
 
-    private void fail(Port port, byte[] result) {
-        Caller.fail(members, result);
+    private void fail(DeskPort port, byte[] result) {
+        WorkerCall.fail(members, result);
         desk.onEnded(port, List.of(), false);
     }
 
     private void moveOn() {
-        Caller.moveOn(members);
+        WorkerCall.moveOn(members);
     }
 }

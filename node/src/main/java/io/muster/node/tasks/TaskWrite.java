@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param growth what is reserved for it, if it cannot
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Write(
+record TaskWrite(
         int step,
         int slot,
         String object,
@@ -63,13 +63,13 @@ record Write(
     }
 
     /** Reads WRITES, or throws having kept nothing. */
-    static List<Write> readAll(Arguments arguments) {
+    static List<TaskWrite> readAll(Arguments arguments) {
         ByteReader in = arguments.expect("WRITES", Values.LIST);
         int count = in.count();
         if (count > TaskCalls.MAX_WRITES) {
             throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
         }
-        List<Write> writes = new ArrayList<>(count);
+        List<TaskWrite> writes = new ArrayList<>(count);
         CallView call = new CallView();
         Company last = Company.NONE;
         String lastObject = "";
@@ -94,8 +94,8 @@ record Write(
             boolean shares = company == last && (isSum || (partial == null && object.equals(lastObject)));
             step += shares ? 0 : 1;
             int namesLength = call.argumentsOffset() - offset;
-            writes.add(
-                    new Write(step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, growth));
+            writes.add(new TaskWrite(
+                    step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, growth));
             last = company;
             lastObject = object;
         }

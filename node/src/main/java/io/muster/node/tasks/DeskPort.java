@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** One relay, as the desks see it. Only its own thread may use it, apart from {@link #execute}. */
-public interface Port {
+public interface DeskPort {
     /** Runs the action on the relay's thread, and never at once. */
     void execute(Runnable action);
 
