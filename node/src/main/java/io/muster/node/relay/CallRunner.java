@@ -174,7 +174,10 @@ final class CallRunner {
                 session.combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
                 end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
             }
-            default -> sender.defer(call);
+            default -> {
+                call.copiesOut--;
+                sender.defer(call);
+            }
         }
     }
 

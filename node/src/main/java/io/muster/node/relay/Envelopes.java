@@ -51,7 +51,7 @@ public final class Envelopes {
         READS,
         /** Reads that are being sent again. */
         REREADS,
-        /** Combined calls that are sent for the first time, and may be added to others on their way. */
+        /** Combined calls that have not run, and may be added to others on their way. */
         COMBINED;
 
         private static final List<Kind> ALL = List.of(values());

@@ -106,6 +106,9 @@ final class PendingCall {
 
     private boolean resent;
 
+    /** For a combined call: the copies that were sent and not put off. With none, it may still be added to others. */
+    int copiesOut;
+
     long receivedAt;
     long meterNote;
     long resendAt;
@@ -155,6 +158,7 @@ final class PendingCall {
         combined = call;
         slot = call.slot();
         isRead = mayHaveRun = resent = false;
+        copiesOut = 0;
         leaseHolder = 0;
     }
 

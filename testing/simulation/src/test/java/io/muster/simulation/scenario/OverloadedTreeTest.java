@@ -1,0 +1,57 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.node.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
+import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.Lane;
+import io.muster.node.link.JunctionSettings;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.Request;
+import io.muster.simulation.model.Vector;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** A square of three by three, whose primary has too much under way to take the last row's totals. */
+class OverloadedTreeTest extends CombiningStory {
+    private static final int QUEUED_BYTES = 64 << 10;
+
+    private final Machine junction = cluster.machineOf(6);
+    private final List<SimulatedClient> workers =
+            workers(1, this::clientOnlyOf, cluster.machineOf(7), cluster.machineOf(8));
+
+    @Override
+    Setup setup() {
+        return new Setup(9)
+                .groups(1, 3)
+                .junctions(new JunctionSettings(2, 2, 0))
+                .queuedBytes(QUEUED_BYTES);
+    }
+
+    @Test
+    void totalsThatWerePutOffAreAddedUpAgain() {
+        Cut uncommitted = network.hold(packet -> packet.from().equals(a) && packet.lane() == Lane.BULK);
+        Vector large = Vector.of(new SplittableRandom(1).longs(QUEUED_BYTES / 4).toArray());
+        clientOnlyOf(a).call(Request.of("map", TOTAL.name(), "put", "large", large));
+        world.runFor(20 * MILLISECOND);
+        List<Answer> merges = callAll(workers, MERGE);
+        within(100 * MILLISECOND, () -> counted(COMBINED_CALLS_RESENT) > 0);
+
+        Cut gathering = network.hold(
+                packet -> packet.to().equals(junction) && packet.from().id() > junction.id());
+        uncommitted.heal();
+        world.runFor(60 * MILLISECOND);
+        long added = counted(COMBINED_CALLS_ADDED_AT_JUNCTION);
+        gathering.heal();
+
+        assertAllSucceed(merges);
+        assertThat(counted(COMBINED_CALLS_ADDED_AT_JUNCTION)).isGreaterThan(added);
+        assertReturns(send(TOTAL), times(workers.size()));
+    }
+}
