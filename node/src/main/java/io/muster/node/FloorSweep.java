@@ -31,7 +31,7 @@ final class FloorSweep {
         }
         nextAt = now + EVERY_MILLIS;
         for (Group group : List.copyOf(groups.all())) {
-            if (group.hasState()) {
+            if (group.hasState() && !group.isBusy()) {
                 int start = group.state().start();
                 group.state().nextHolders().forEach(holder -> ask(start, holder));
             }

@@ -114,6 +114,7 @@ public final class Node {
                 outside.random(),
                 outside.store(),
                 outside.states(),
+                outside.nodeThread(),
                 outside.backupThread(),
                 peers,
                 junctions,

@@ -61,6 +61,7 @@ public final class Group {
     private long appliedIndex;
     private long savedIndex;
     private long unnoticedBytes;
+    private boolean missedTick;
     private long announcedTerm;
     private int announcedPrimary = Replica.NOBODY;
 
@@ -96,6 +97,11 @@ public final class Group {
 
     public GroupState state() {
         return lazyState().get();
+    }
+
+    /** Whether another thread is applying a slow entry, which {@link #state} would wait for. */
+    public boolean isBusy() {
+        return state != null && state.isBusy();
     }
 
     LazyState lazyState() {
@@ -206,7 +212,8 @@ public final class Group {
     void tick() {
         replica.tick();
         noticeLeadership();
-        if (primary != null) {
+        missedTick = isBusy();
+        if (primary != null && !missedTick) {
             primary.tick(state());
         } else if (state != null) {
             state.handOver();
@@ -237,9 +244,18 @@ public final class Group {
 
     /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
     void apply() {
-        applyCommitted(Math.clamp(unappliedBytes() / 8, Batch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
-        if (primary != null) {
-            callsServed += primary.serveReads(state(), groups.runs);
+        if (state != null && state.hasAside() && !state.isBusy()) {
+            state(); // This turn is for all that has waited, before the next slow entry takes the state away again.
+            if (missedTick && primary != null) {
+                missedTick = false;
+                primary.tick(state());
+            }
+        } else {
+            applyCommitted(Math.clamp(unappliedBytes() / 8, Batch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
+        }
+        if (primary != null && !isBusy()) {
+            callsServed +=
+                    primary.serveReads(state(), groups.runs) + lazyState().takeCallsServed();
         }
         if (unnoticedBytes >= COMMIT_NOTICE_BYTES) {
             unnoticedBytes = 0;
@@ -255,11 +271,15 @@ public final class Group {
 
     /** Whether the next turn may find something to do even if no message comes. */
     boolean isWaiting() {
-        return replica.awaitsDisk() || (primary != null && primary.hasWork());
+        return replica.awaitsDisk() || (state != null && state.hasAside()) || (primary != null && primary.hasWork());
     }
 
+    /** Unless it is to apply everything, it stops at a slow entry. */
     void applyCommitted(long maxBytes) {
         for (long bytes = 0; appliedIndex < replica.commit() && bytes < maxBytes; ) {
+            if (maxBytes != Long.MAX_VALUE && state != null && state.hasAside()) {
+                return;
+            }
             Entry entry = replica.log().entryAt(++appliedIndex);
             bytes += entry.bytes().length;
             unnoticedBytes += entry.bytes().length;
@@ -332,7 +352,7 @@ public final class Group {
 
     private void proposeRounds() {
         Leader leader = replica.leader();
-        if (state != null && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
+        if (state != null && !isBusy() && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
             Room room = primary == null ? offer.room() : primary.room();
             byte[] rounds = state().proposeRounds(leader == null ? 0 : replica.term(), room, this::wake);
             if (leader != null && rounds != null) {
@@ -346,12 +366,13 @@ public final class Group {
                 Envelopes.loneOrigin(Commands.Calls.read(entry).envelopes()),
                 services.clock().now());
         LazyState lazy = lazyState();
-        if (primary != null) {
-            callsServed += groups.runs.apply(lazy.get(), List.of(entry), services.replies());
-        } else if (!groups.isLoading() && lazy.hasRoom()) {
+        Replies replies = primary == null ? Replies.NONE : services.replies();
+        if (!groups.isLoading() && lazy.cost.isSlow(entry.bytes().length)) {
+            lazy.applyAside(entry, replies);
+        } else if (primary == null && !groups.isLoading() && lazy.hasRoom()) {
             lazy.defer(entry);
         } else {
-            groups.runs.apply(lazy.get(), List.of(entry), Replies.NONE);
+            lazy.applyNow(entry, replies);
         }
     }
 

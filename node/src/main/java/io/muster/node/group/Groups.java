@@ -35,6 +35,7 @@ public final class Groups {
     private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
 
     private static final long FAR_BEHIND_ENTRIES = 64;
+    private static final long SLOW_ENTRY_BYTES = 1 << 20;
 
     public final ReplicaTrust trust;
 
@@ -64,7 +65,10 @@ public final class Groups {
         trust = new ReplicaTrust(this, intact);
         missedEntries = new MissedEntries(services);
         backupWorker = new LazyState.Worker(
-                services.backupThread(), new CallRuns(), services.settings().deferredEntryBytes());
+                services.backupThread(),
+                new CallRuns(),
+                services.settings().deferredEntryBytes(),
+                services.nodeThread());
         snapshots = new Snapshots(services, this);
         throttle = new Throttle(services, snapshots);
     }
@@ -240,7 +244,7 @@ public final class Groups {
                 group.apply();
             }
             boolean behind = !group.retired && group.unappliedBytes() > 0;
-            more |= behind;
+            more |= behind && !group.isBusy();
             group.active = behind || (!group.retired && group.isWaiting());
             if (group.active) {
                 active.set(kept++, group);
@@ -263,7 +267,8 @@ public final class Groups {
     }
 
     LazyState hold(GroupState state) {
-        return new LazyState(state, runs, backupWorker);
+        long slowBytes = Math.min(SLOW_ENTRY_BYTES, services.settings().queuedBytes() / 8);
+        return new LazyState(state, runs, backupWorker, new ApplyCost(services.clock()::nanos, slowBytes));
     }
 
     boolean isLoading() {

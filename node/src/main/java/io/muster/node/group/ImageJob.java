@@ -31,7 +31,7 @@ abstract class ImageJob {
     abstract boolean isOver();
 
     boolean canStep() {
-        return !drained && hasRoom();
+        return !drained && !state.isBusy() && hasRoom();
     }
 
     boolean isDrained() {

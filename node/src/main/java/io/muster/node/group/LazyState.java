@@ -9,20 +9,24 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's state, and the committed calls that it still owes. Nobody waits for a backup's results, so the node thread
- * leaves them to another thread, and keeps its time for primaries. Whoever needs the state first applies what is owed,
+ * leaves them to another thread, and keeps its time for primaries. A primary does the same with an entry that will be
+ * slow, so that heartbeats and other groups' calls go on meanwhile. Whoever needs the state first applies what is owed,
  * so the delay cannot be seen.
  */
 final class LazyState {
     /** Bounds the node thread's wait when it needs the state, as a new primary does. */
     private static final long MAX_OWED_BYTES = 512 << 10;
 
+    final ApplyCost cost;
+
     private final GroupState state;
     private final CallRuns nodeRuns;
     private final Worker worker;
-    private final Queue<List<Entry>> owed = new ConcurrentLinkedQueue<>();
+    private final Queue<Owed> owed = new ConcurrentLinkedQueue<>();
     /** An entry counts until it has been applied, so at 0 the other thread has let go of the state. */
     private final AtomicLong owedBytes = new AtomicLong();
 
@@ -32,8 +36,15 @@ final class LazyState {
     private long gatheredBytes;
     private volatile Size lastSize;
 
-    /** The other thread, which a node's backups share. */
-    record Worker(Executor thread, CallRuns runs, long worthWakingBytes) {}
+    /** The slow entry that has been handed over, until its answers have been sent. */
+    private @Nullable Owed aside;
+
+    private final AtomicLong callsServed = new AtomicLong();
+
+    /** The other thread, which a node's groups share, and the way back from it. */
+    record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
+
+    private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow) {}
 
     record Size(long bytes, long objects, long waiters, GroupState.Charges charges, boolean restoring) {
         static final Size NONE = new Size(0, 0, 0, new GroupState.Charges(0, 0), false);
@@ -44,7 +55,8 @@ final class LazyState {
         }
     }
 
-    LazyState(GroupState state, CallRuns nodeRuns, Worker worker) {
+    LazyState(GroupState state, CallRuns nodeRuns, Worker worker, ApplyCost cost) {
+        this.cost = cost;
         this.state = state;
         this.nodeRuns = nodeRuns;
         this.worker = worker;
@@ -56,10 +68,55 @@ final class LazyState {
         while (owedBytes.get() > 0) {
             applyNext(nodeRuns);
         }
+        if (aside != null) {
+            if (aside.replies instanceof LateReplies late) {
+                late.release();
+            }
+            aside = null;
+        }
         if (!gathered.isEmpty()) {
-            nodeRuns.apply(state, takeGathered(), Replies.NONE);
+            apply(nodeRuns, takeGathered());
         }
         return state;
+    }
+
+    /** Whether {@link #get} would wait for a slow entry. */
+    boolean isBusy() {
+        return aside != null && owedBytes.get() > 0;
+    }
+
+    /** Whether a slow entry is being applied, or has been and nobody has used the state since. */
+    boolean hasAside() {
+        return aside != null;
+    }
+
+    long asideBytes() {
+        return aside == null ? 0 : aside.bytes;
+    }
+
+    /** How many calls it has applied as a primary's since this was last asked. */
+    long takeCallsServed() {
+        return callsServed.get() == 0 ? 0 : callsServed.getAndSet(0);
+    }
+
+    /** Applies an entry on this thread. */
+    void applyNow(Entry calls, Replies replies) {
+        get();
+        apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies, false));
+    }
+
+    /** Has the other thread apply a slow entry, and then wake the node thread. */
+    void applyAside(Entry calls, Replies replies) {
+        if (aside != null) {
+            get();
+        }
+        handOver();
+        aside = new Owed(
+                List.of(calls),
+                calls.bytes().length,
+                replies == Replies.NONE ? replies : new LateReplies(replies),
+                true);
+        owe(aside);
     }
 
     boolean owesCalls() {
@@ -93,18 +150,21 @@ final class LazyState {
 
     /** Leaves what has gathered to the other thread, however little it is. */
     void handOver() {
-        if (gathered.isEmpty()) {
-            return;
+        if (!gathered.isEmpty()) {
+            owe(takeGathered());
         }
-        boolean first = owedBytes.getAndAdd(gatheredBytes) == 0;
-        owed.add(takeGathered());
+    }
+
+    private void owe(Owed entries) {
+        boolean first = owedBytes.getAndAdd(entries.bytes) == 0;
+        owed.add(entries);
         if (first) {
             worker.thread().execute(this::work);
         }
     }
 
-    private List<Entry> takeGathered() {
-        List<Entry> taken = gathered;
+    private Owed takeGathered() {
+        Owed taken = new Owed(gathered, gatheredBytes, Replies.NONE, false);
         gathered = new ArrayList<>();
         gatheredBytes = 0;
         return taken;
@@ -119,13 +179,23 @@ final class LazyState {
 
     /** Returns whether more is owed. */
     private synchronized boolean applyNext(CallRuns runs) {
-        List<Entry> entries = owed.poll();
-        if (entries == null) {
+        Owed next = owed.poll();
+        if (next == null) {
             return owedBytes.get() > 0;
         }
-        runs.apply(state, entries, Replies.NONE);
+        apply(runs, next);
         lastSize = Size.of(state);
-        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
-        return owedBytes.addAndGet(-bytes) > 0;
+        boolean more = owedBytes.addAndGet(-next.bytes) > 0;
+        if (next.isSlow) {
+            worker.nodeThread().execute(() -> {}); // Every task is followed by a turn.
+        }
+        return more;
+    }
+
+    private void apply(CallRuns runs, Owed next) {
+        int calls = cost.apply(runs, state, next.entries, next.bytes, next.replies);
+        if (next.replies != Replies.NONE) {
+            callsServed.addAndGet(calls);
+        }
     }
 }

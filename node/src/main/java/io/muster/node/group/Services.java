@@ -20,6 +20,7 @@ public record Services(
         RandomGenerator random,
         Store store,
         GroupState.Factory states,
+        Executor nodeThread,
         Executor backupThread,
         Peers peers,
         Junctions junctions,

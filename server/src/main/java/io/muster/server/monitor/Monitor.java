@@ -119,7 +119,8 @@ public final class Monitor {
     private List<HotObject> takeHottest() {
         List<HotObject> led = new ArrayList<>();
         for (Group group : node.replicas()) {
-            List<HotObject> taken = group.hasState() ? group.state().takeHottest() : List.of();
+            List<HotObject> taken =
+                    group.hasState() && !group.isBusy() ? group.state().takeHottest() : List.of();
             if (group.report().primary() == node.id()) {
                 led.addAll(taken);
             }
