@@ -128,6 +128,11 @@ class Map(SharedObject[Form]):
         return self._request("read", "page", after, limit).then(Page._make)
 
     @remote
+    def keys(self, after: str | None = None, limit: int | None = None) -> Request[list[str]]:
+        """Returns the keys that follow `after`, in order: all of them, or up to `limit` and none at the end."""
+        return self._request("read", "keys", after, limit)
+
+    @remote
     def merge(self, key: str, value: object, how: Merge | None = None) -> Request[None]:
         """Combines a number or a vector with the key's value, by default as a sum."""
         return self._request("change", "merge", key, value, *given(how))

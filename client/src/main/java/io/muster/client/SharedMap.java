@@ -143,6 +143,28 @@ public final class SharedMap extends SharedObject {
         return read(Page::of, "page", after, limit);
     }
 
+    /** Returns every key at one instant, in the order of their UTF-8 bytes. */
+    public List<String> keys() {
+        return block(this::keysAsync);
+    }
+
+    public CompletableFuture<List<String>> keysAsync() {
+        return read(SharedMap::keysOf, "keys");
+    }
+
+    /** Returns up to {@code limit} keys, and none at the end. {@code after} is null at first, and then the last key. */
+    public List<String> keys(@Nullable String after, int limit) {
+        return block(() -> keysAsync(after, limit));
+    }
+
+    public CompletableFuture<List<String>> keysAsync(@Nullable String after, int limit) {
+        return read(SharedMap::keysOf, "keys", after, limit);
+    }
+
+    private static List<String> keysOf(Object result) {
+        return ((List<?>) result).stream().map(String.class::cast).toList();
+    }
+
     /** Adds a number or a vector to the key's value. */
     public void merge(String key, Object value) {
         block(() -> mergeAsync(key, value));

@@ -18,7 +18,6 @@ import io.muster.node.tasks.LooseEnds;
 import io.muster.node.tasks.TaskDesks;
 import io.muster.placement.ClusterMap;
 import io.muster.placement.Housekeeper;
-import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.ContradictionException;
 import io.muster.storage.Store;
@@ -100,7 +99,7 @@ public final class Node {
                 packet -> outside.nodeThread()
                         .execute(() -> receive(seat.node(), outside.self().address(), packet)));
         junctions = new Junctions(id, peers, clock, settings.junctions());
-        relays = new Relays(settings.queuedBytes() + 2L * Limits.MAX_FRAME_BYTES);
+        relays = new Relays(settings.queuedBytes() + 2L * settings.largestFrameBytes());
         relayBudget = new RelayBudget(settings.queuedBytes());
         sharedResults =
                 new SharedResults(id, clock, junctions, relays, outside.random().nextLong());

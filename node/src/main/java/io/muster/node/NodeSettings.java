@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.link.JunctionSettings;
 import io.muster.placement.HousekeepingSettings;
+import io.muster.protocol.Limits;
 import io.muster.replication.Timing;
 import io.muster.state.GroupStates;
 
@@ -53,7 +54,13 @@ public record NodeSettings(
                 HousekeepingSettings.defaults());
     }
 
-    /** From a heap of about 420 MiB up, this is never below the limit on a call. */
+    /** The largest frame that this heap could ever take. */
+    public int largestFrameBytes() {
+        long payload = Math.clamp(largestCallBeside(0), Limits.MODEST_PAYLOAD_BYTES, Limits.MAX_PAYLOAD_BYTES);
+        return (int) payload + Limits.MAX_FRAME_BYTES - Limits.MAX_PAYLOAD_BYTES;
+    }
+
+    /** From a heap of about 1.4 GiB up, this is never below the limit on a call. */
     public long largestCallBeside(long heldBytes) {
         return Math.max(ALWAYS_TAKEN_BYTES, (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL);
     }

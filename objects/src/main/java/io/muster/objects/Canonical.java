@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class Canonical {
     /** Leaves room in a result for a page's key and cursor. */
-    static final int MAX_VALUE_BYTES = (16 << 20) + (32 << 10);
+    static final int MAX_VALUE_BYTES = Limits.MAX_PAYLOAD_BYTES - (32 << 10);
 
     /** A page puts its values inside a map inside a list, and must still be readable. */
     static final int MAX_NESTING = Limits.MAX_NESTING - 2;

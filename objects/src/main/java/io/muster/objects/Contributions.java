@@ -9,6 +9,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Layout;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class Contributions implements Partial, Contribution {
         @Override
         public @Nullable Partial of(CallView call) {
             boolean waits = call.method().is(REDUCE);
-            if (!waits && !call.method().is(CONTRIBUTE)) {
+            if ((!waits && !call.method().is(CONTRIBUTE)) || call.argumentsLength() > Limits.MODEST_PAYLOAD_BYTES) {
                 return null;
             }
             try {

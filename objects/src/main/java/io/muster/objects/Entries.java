@@ -15,7 +15,7 @@ abstract class Entries implements LiveObject {
     static final int MAX_KEYS = 20_000_000;
     static final long MAX_WEIGHT = 2L << 30;
 
-    private static final int MAX_ALL_BYTES = Limits.MAX_PAYLOAD_BYTES - 16;
+    private static final int MAX_ALL_BYTES = Limits.MODEST_PAYLOAD_BYTES - 16;
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     /** A map remembers one more read for so much of its weight, which keeps that memory to a small part of its own. */
@@ -137,19 +137,31 @@ abstract class Entries implements LiveObject {
 
     final byte[] all() {
         return shared(SharedReads.Query.ALL, () -> {
-            MapPage page = new MapPage(size, MAX_ALL_BYTES);
+            MapPage page = new MapPage(size, MAX_ALL_BYTES, true);
             if (leastEncodedBytes > MAX_ALL_BYTES || !tree.scan(null, page)) {
                 throw new Refusal(
                         Status.TOO_LARGE, "the map's " + size + " entries are over 16 MiB: read it with page");
             }
-            return page.asMap();
+            return page.asResult();
         });
     }
 
     final byte[] page(@Nullable Key after, int limit) {
-        return shared(SharedReads.Query.page(after, limit), () -> {
-            MapPage page = new MapPage(limit, MAX_PAGE_BYTES);
+        return shared(SharedReads.Query.page(after, limit, true), () -> {
+            MapPage page = new MapPage(limit, MAX_PAGE_BYTES, true);
             return page.asPage(tree.scan(after, page));
+        });
+    }
+
+    /** With a limit of 0, all the keys that follow. */
+    final byte[] keys(@Nullable Key after, int limit) {
+        return shared(SharedReads.Query.page(after, limit, false), () -> {
+            MapPage page =
+                    limit == 0 ? new MapPage(size, MAX_ALL_BYTES, false) : new MapPage(limit, MAX_PAGE_BYTES, false);
+            if (!tree.scan(after, page) && limit == 0) {
+                throw new Refusal(Status.TOO_LARGE, "the map's " + size + " keys are over 16 MiB: give a limit");
+            }
+            return page.asResult();
         });
     }
 

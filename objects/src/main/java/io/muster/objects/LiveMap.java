@@ -22,6 +22,7 @@ final class LiveMap extends Entries {
                     entry("size", READS),
                     entry("all", READS),
                     entry("page", READS),
+                    entry("keys", READS),
                     entry("remove", SHRINKS),
                     entry("put", GROWS),
                     entry("put-if-absent", GROWS),
@@ -90,6 +91,12 @@ final class LiveMap extends Entries {
             case "all" -> {
                 arguments.end();
                 call.complete(all());
+            }
+            case "keys" -> {
+                Key after = arguments.hasMore() ? arguments.key("AFTER") : null;
+                long limit = arguments.hasMore() ? arguments.integer("LIMIT", 1, Long.MAX_VALUE) : 0;
+                arguments.end();
+                call.complete(keys(after, (int) Math.min(limit, MAX_KEYS)));
             }
             case "page" -> {
                 Key after = arguments.hasMore() ? arguments.key("AFTER") : null;

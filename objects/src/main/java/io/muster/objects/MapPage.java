@@ -4,27 +4,33 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a run of a map's entries, up to a number of them and a number of bytes. */
+/** Encodes a run of a map's entries or only their keys, up to a number of them and a number of bytes. */
 final class MapPage implements KeyTree.Visitor {
     private final ByteWriter entries = new ByteWriter();
     private final int maxEntries;
     private final int maxBytes;
+    private final boolean withValues;
     private int count;
     private int size;
     private @Nullable Key last;
 
     /** The first entry is taken whatever its size. */
-    MapPage(int maxEntries, int maxBytes) {
+    MapPage(int maxEntries, int maxBytes, boolean withValues) {
+        this.withValues = withValues;
         this.maxEntries = maxEntries;
         this.maxBytes = maxBytes;
     }
 
     @Override
     public boolean visit(Key key, Object value) {
-        if (count == maxEntries || (count > 0 && size + Stored.leastEncodedBytes(value) > maxBytes)) {
+        if (count == maxEntries || (withValues && count > 0 && size + Stored.leastEncodedBytes(value) > maxBytes)) {
             return false;
         }
-        Stored.write(value, key.writeTo(entries));
+        if (withValues) {
+            Stored.write(value, key.writeTo(entries));
+        } else {
+            key.writeTo(entries.u8(Values.TEXT));
+        }
         if (count > 0 && entries.size() > maxBytes) {
             return false;
         }
@@ -34,7 +40,7 @@ final class MapPage implements KeyTree.Visitor {
         return true;
     }
 
-    byte[] asMap() {
+    byte[] asResult() {
         return writeMap(Results.begin(size + 16)).toArray();
     }
 
@@ -44,6 +50,6 @@ final class MapPage implements KeyTree.Visitor {
     }
 
     private ByteWriter writeMap(ByteWriter out) {
-        return out.u8(Values.MAP).varint(count).raw(entries.array(), 0, size);
+        return out.u8(withValues ? Values.MAP : Values.LIST).varint(count).raw(entries.array(), 0, size);
     }
 }

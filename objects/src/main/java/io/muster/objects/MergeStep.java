@@ -30,10 +30,13 @@ final class MergeStep {
     static void applyAll(Merges merges, Entries map, Invocation call) {
         List<MergeStep> steps = stepsOf(merges, map);
         long room = Merges.roomForOldValues(steps.size());
+        long roomToRead = 0;
         for (MergeStep step : steps) {
             room += step.roomForDenseForm();
+            roomToRead = Math.max(roomToRead, step.needsDenseForm() ? step.total.roomToRead() : 0);
         }
         call.reserveFootprint(room);
+        call.requireFree(roomToRead);
 
         int newKeys = 0;
         long growth = 0;
@@ -78,6 +81,10 @@ final class MergeStep {
         }
         long room = Entries.roomFor(key, old, (long) Long.BYTES * total.layout().length());
         return Footprint.atMost(Math.max(0, room));
+    }
+
+    private boolean needsDenseForm() {
+        return total.roomToRead() > 0 && roomForDenseForm() > 0;
     }
 
     /** Returns the room that an exact sum needs beyond its dense form. */

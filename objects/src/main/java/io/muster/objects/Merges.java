@@ -9,6 +9,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Layout;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one or more calls merge into a map: a total for each key. */
 final class Merges implements Partial {
-    /** A few bytes of sparse vectors can stand for gigabytes. The largest dense call unpacks to about half of this. */
+    /** A few bytes of sparse vectors can stand for gigabytes.  */
     private static final long MAX_DENSE_BYTES = 256 << 20;
 
     /** A merge-all of more keys is wide: its parts would take too much heap, so they are read anew for each use. */
@@ -34,6 +35,9 @@ final class Merges implements Partial {
         @Override
         public @Nullable Partial of(CallView call) {
             try {
+                if (call.argumentsLength() > Limits.MODEST_PAYLOAD_BYTES) {
+                    return null;
+                }
                 if (call.method().is(MERGE)) {
                     return readOne(new Arguments("merge", argumentsOf(call)));
                 }

@@ -15,13 +15,14 @@ final class SharedReads {
     static final int LEAST_BYTES = 1024;
 
     /** A read: the page after a key, which is null at the start, or with a limit of 0 the whole map. */
-    record Query(@Nullable ByteBuffer after, int limit) {
-        static final Query ALL = new Query(null, 0);
+    record Query(@Nullable ByteBuffer after, int limit, boolean withValues) {
+        static final Query ALL = new Query(null, 0, true);
 
-        static Query page(@Nullable Key after, int limit) {
+        static Query page(@Nullable Key after, int limit, boolean withValues) {
             return new Query(
                     after == null ? null : ByteBuffer.wrap(Arrays.copyOfRange(after.bytes(), after.from(), after.to())),
-                    limit);
+                    limit,
+                    withValues);
         }
     }
 

@@ -69,6 +69,21 @@ class MapTest {
     }
 
     @Test
+    void keysAreListedInOrderWithoutTheirValues() {
+        assertThat(map.call("keys")).isEqualTo(List.of());
+        map.call("set", "b", new byte[20 << 20]);
+        map.call("merge-all", Map.of("c", 1, "a", 2));
+        assertThat(map.call("keys")).isEqualTo(List.of("a", "b", "c"));
+        assertThat(map.call("keys", null, 2)).isEqualTo(List.of("a", "b"));
+        assertThat(map.call("keys", "b", 2)).isEqualTo(List.of("c"));
+        assertThat(map.call("keys", "c", 2)).isEqualTo(List.of());
+
+        IntStream.range(0, 17_000).forEach(key -> map.call("set", "k".repeat(1000) + key, 1));
+        assertThat(map.send("keys").status()).isEqualTo(Status.TOO_LARGE);
+        assertThat((List<?>) map.call("keys", null, 17_000)).hasSizeBetween(1000, 1100);
+    }
+
+    @Test
     void mergesSumAtEveryWidth() {
         long[] expected = new long[100];
         Random random = new Random(1);

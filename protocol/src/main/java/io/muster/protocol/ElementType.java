@@ -20,6 +20,11 @@ public enum ElementType {
         this.width = width;
     }
 
+    /** The most elements that an array of this type may have. */
+    public int maxLength() {
+        return width() == Long.BYTES ? Limits.MAX_VECTOR_LENGTH : Limits.MAX_NARROW_ARRAY_LENGTH;
+    }
+
     /** The bytes of one element. An array of {@link #INT64} may be packed narrower. */
     public int width() {
         return width;

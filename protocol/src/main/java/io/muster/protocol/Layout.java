@@ -30,11 +30,12 @@ public final class Layout {
         }
         int length = 1;
         long extent = 1;
+        int most = type.maxLength();
         for (int size : shape) {
             // The other dimensions of an empty array are limited too, since a client may multiply them.
             extent *= Math.max(size, 1);
-            if (size < 0 || extent > Limits.MAX_VECTOR_LENGTH) {
-                throw new IllegalArgumentException("an array has from 0 to " + Limits.MAX_VECTOR_LENGTH
+            if (size < 0 || extent > most) {
+                throw new IllegalArgumentException("an array of " + type + " has from 0 to " + most
                         + " elements, so it cannot have the shape " + Arrays.toString(shape));
             }
             length *= size;

@@ -10,6 +10,7 @@ import io.muster.objects.Program;
 import io.muster.objects.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -107,6 +108,9 @@ final class OwnObject implements LiveObject {
     @Override
     public void apply(Invocation call) {
         ByteReader arguments = call.arguments();
+        if (arguments.remaining() > Limits.MODEST_PAYLOAD_BYTES) {
+            throw new Refusal(Status.TOO_LARGE, "a call of a deployed type takes 16 MiB at most");
+        }
         if (calls != null && calls.bytes + arguments.remaining() > MAX_QUEUED_BYTES) {
             throw new Refusal(
                     Status.TOO_LARGE, "the calls that wait on this object take " + MAX_QUEUED_BYTES + " bytes");

@@ -91,7 +91,7 @@ final class Implementation {
         Object returned = signature.method().invoke(instance, arguments);
         meter.end();
         byte[] result = Values.result(signature.result().toValue(returned));
-        requireWithin("the result", result, Limits.MAX_PAYLOAD_BYTES);
+        requireWithin("the result", result, Limits.MODEST_PAYLOAD_BYTES);
         if (signature.readOnly()) {
             return new Outcome(result, state);
         }

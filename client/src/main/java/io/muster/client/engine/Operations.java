@@ -29,7 +29,7 @@ public final class Operations {
                     .blob(name("a method's name", method));
             long start = out.size();
             for (Object argument : arguments) {
-                checkSize("a vector's length", vectorLength(argument), Limits.MAX_VECTOR_LENGTH);
+                checkSize("a vector's length", vectorLength(argument), maxLength(argument));
                 if (argument instanceof byte[] bytes) {
                     checkSize("an argument's size in bytes", bytes.length, Limits.MAX_PAYLOAD_BYTES);
                 }
@@ -82,6 +82,11 @@ public final class Operations {
             return sparse.length();
         }
         return argument instanceof SparseDoubles sparse ? sparse.length() : 0;
+    }
+
+    private static int maxLength(@Nullable Object vector) {
+        boolean narrow = vector instanceof boolean[] || vector instanceof int[] || vector instanceof float[];
+        return narrow ? Limits.MAX_NARROW_ARRAY_LENGTH : Limits.MAX_VECTOR_LENGTH;
     }
 
     private static void checkSize(String what, long size, int limit) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the node once; hence the lock, which is held for one addition.
  */
 public final class OpenCall {
-    /** Totals grow, as when calls of merge-all have different keys. This is room for the largest vector of longs. */
-    private static final long FULL_BYTES = Limits.MAX_FRAME_BYTES + (1 << 20);
+    /** Totals grow, as when calls of merge-all have different keys. This is room for the largest total of longs. */
+    private static final long FULL_BYTES = Limits.MODEST_PAYLOAD_BYTES + (1 << 20);
 
     private static final int FIRST_MEMBERS_BYTES = 256;
 

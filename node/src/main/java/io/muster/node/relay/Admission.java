@@ -90,14 +90,9 @@ final class Admission {
         if (!home.isServing()) {
             return NOT_SERVING;
         }
-        // A retry may have run already, so only its group can tell an unnamed client that it did not.
-        boolean named = call.kind() != CallHeader.GENERATED;
-        if (call.argumentsLength() > home.largestCallBytes()
-                && !call.isSystem()
-                && !call.isRead()
-                && (named || !call.isRetry())) {
-            return (named ? Status.NO_ROOM : Status.FULL)
-                    .result("a node's heap is too short of room for a call of " + call.argumentsLength() + " bytes");
+        boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();
+        if (call.argumentsLength() > home.largestCallBytes() && !call.isSystem() && !call.isRead() && !mayHaveRun) {
+            return refusalForSize(call, call.argumentsLength());
         }
         // A group could refuse an old stamp as expired, and would keep a future one's client until that time.
         // A first attempt can still take a fresh one.
@@ -105,6 +100,21 @@ final class Admission {
                 && !call.isRetry()
                 && Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis;
         return stale ? STALE : null;
+    }
+
+    /** For a call or chain of which only the start has been read. */
+    static byte[] refusalUnread(ByteReader start, boolean chained, int bytes) {
+        int length = chained ? start.i32() & ~Frames.BESIDE_NEXT : bytes;
+        CallView first = new CallView().wrap(start.array(), start.position(), Math.min(length, start.remaining()));
+        return refusalForSize(first, bytes);
+    }
+
+    /** A retry may have run already, so only its group can tell an unnamed client that it did not. */
+    private static byte[] refusalForSize(CallView call, int bytes) {
+        Status status =
+                call.kind() != CallHeader.GENERATED ? Status.NO_ROOM : call.isRetry() ? Status.NOT_SENT : Status.FULL;
+        return status.result("a node's heap is too short of room for a call of " + bytes + " bytes, which needs "
+                + "eleven times that free");
     }
 
     /** Of the system's calls, a run has only those by which a client finds its namespace. They record nothing. */

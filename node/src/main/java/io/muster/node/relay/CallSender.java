@@ -30,6 +30,9 @@ final class CallSender {
     /** The guard slows down among very many waiting calls, to about this many resends. */
     private static final int GUARDED_PER_MILLI = 16;
 
+    /** A large call is given the time that its bytes may take, since a copy of it would only add to the delay. */
+    private static final int SLOWEST_BYTES_PER_MILLI = 10_000;
+
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
 
@@ -77,7 +80,7 @@ final class CallSender {
     /** Sends a new call, or leaves one that has no room yet to take its turn among the waiting. */
     void start(PendingCall call, boolean mayHaveRecord) {
         call.receivedAt = home.nowMillis();
-        call.resendEveryMillis = FIRST_RESEND_MILLIS;
+        call.resendEveryMillis = FIRST_RESEND_MILLIS + millisForBytes(call);
         if (call.share == Share.WAITING) {
             call.group = groupOf(call.slot);
             call.deferred = urgent = true;
@@ -167,6 +170,10 @@ final class CallSender {
         }
     }
 
+    private static long millisForBytes(PendingCall call) {
+        return call.length / SLOWEST_BYTES_PER_MILLI;
+    }
+
     private long guardDelay(PendingCall call) {
         return call.share == Share.WAITING ? pending.waitingCount() / GUARDED_PER_MILLI : 0;
     }
@@ -192,7 +199,8 @@ final class CallSender {
                 urgent = true;
             }
             resendIfDue(call);
-            if (now - call.receivedAt >= STALLED_MILLIS && (call.slot >= 0 || call.partsLeft > 0)) {
+            if (now - call.receivedAt >= STALLED_MILLIS + millisForBytes(call)
+                    && (call.slot >= 0 || call.partsLeft > 0)) {
                 waiting.park(call);
             }
         });

@@ -237,7 +237,7 @@ final class Intake {
         }
     }
 
-    private void endGrant(Session session) {
+    void endGrant(Session session) {
         Grant grant = grants.remove(session);
         if (grant != null) {
             budget.bulk.add(-grant.bytes);

@@ -67,6 +67,23 @@ public final class Session {
         receive(frame, 0, frame.length, true);
     }
 
+    /** Answers a call that is too large for this node's heap, of which only the start has been kept. */
+    public void refuseForSize(byte[] start, int length) {
+        try {
+            ByteReader in = new ByteReader(start);
+            int type = in.u8();
+            if (role == null || (type != Frames.CALL && type != Frames.CHAIN)) {
+                throw new MalformedException("a frame of type " + type + " cannot have " + length + " bytes");
+            }
+            long requestId = in.varint();
+            unanswered++;
+            turnBack(requestId, Admission.refusalUnread(in, type == Frames.CHAIN, length));
+            relay.intake.endGrant(this);
+        } catch (MalformedException e) {
+            sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
+        }
+    }
+
     private void receive(byte[] bytes, int offset, int length, boolean owned) {
         if (closed) {
             return;

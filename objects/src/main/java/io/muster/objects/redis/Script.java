@@ -29,7 +29,7 @@ public record Script(int version, boolean whole, List<Step> steps) {
     /** Leaves room in the result for one more reply of any size. */
     private static final int LONG_REPLIES_BYTES = 24 << 10;
 
-    private static final int MAX_REPLIES_BYTES = Limits.MAX_PAYLOAD_BYTES - 32;
+    private static final int MAX_REPLIES_BYTES = Limits.MODEST_PAYLOAD_BYTES - 32;
 
     private static final byte[] LEFT_OUT =
             "-NOREPLY the transaction ran, but this reply is past its 16 MiB\r\n".getBytes(UTF_8);

@@ -4,6 +4,7 @@ import io.muster.objects.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Total {
     /** Terms are kept as they came until they take this much for each element of the dense form. */
     private static final int KEPT_BYTES_PER_ELEMENT = 2;
+
+    /** The dense form of a longer array would be too much for a node to hold on its way. */
+    private static final int LONGEST_MERGED = 2 << 20;
 
     private static final int HEAP_BYTES_PER_TERM = 128;
 
@@ -76,6 +80,8 @@ public final class Total {
     public boolean canAbsorb(Total other) {
         return merge == other.merge
                 && layout.equals(other.layout)
+                && (layout.length() <= LONGEST_MERGED
+                        || termBytes + other.termBytes < (long) KEPT_BYTES_PER_ELEMENT * LONGEST_MERGED)
                 && (merge != Merge.SUM || magnitude <= Accumulator.mostOf(layout.type()) - other.magnitude);
     }
 
@@ -112,6 +118,15 @@ public final class Total {
         }
         byte[] result = toAccumulator().encodeResult();
         return new Total(merge, Operand.read(new ByteReader(result, 1, result.length - 1)));
+    }
+
+    /**
+     * What must be free beside a new array's own room, for the copies that reading it takes. A few bytes of a sparse
+     * vector could otherwise make a value that no node of this size can send.
+     */
+    public long roomToRead() {
+        long resultBytes = (long) layout.type().width() * layout.length();
+        return resultBytes > Limits.MODEST_PAYLOAD_BYTES ? 2 * resultBytes : 0;
     }
 
     /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */

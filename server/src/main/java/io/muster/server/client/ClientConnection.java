@@ -81,6 +81,9 @@ final class ClientConnection extends FrameReader implements Connection {
         if (arrived && length <= host.scratch().length) {
             return host.scratch();
         }
+        if (length > memory.largestFrameBytes) {
+            return new byte[SMALL_FRAME_BYTES];
+        }
         if (length > SMALL_FRAME_BYTES) {
             if (!reserve(length)) {
                 awaitMemory();
@@ -106,7 +109,9 @@ final class ClientConnection extends FrameReader implements Connection {
     protected void onFrame(byte[] bytes, int length) {
         transferredBytes += length;
         heardAt = System.nanoTime();
-        if (bytes.length == length && bytes != host.scratch()) {
+        if (bytes.length < length) {
+            session.refuseForSize(bytes, length);
+        } else if (bytes.length == length && bytes != host.scratch()) {
             session.take(bytes);
         } else {
             session.receive(bytes, 0, length);

@@ -1,19 +1,22 @@
 package io.muster.server.client;
 
+import io.muster.node.NodeSettings;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds what all the clients' connections of a node hold in memory. Shared by the relay threads. */
 public final class ClientMemory {
     private static final long LEAST_UNSENT_BYTES = 40 << 20;
 
-    /** Three quarters of it hold the largest frame. */
-    private static final long LEAST_HALF_RECEIVED_BYTES = 24 << 20;
+    /** A larger frame is refused unread: this heap could never take it. */
+    final int largestFrameBytes;
 
     private final Allowance halfReceived;
     private final Allowance unsent;
 
     public ClientMemory(long memoryBytes) {
-        halfReceived = new Allowance(Math.max(LEAST_HALF_RECEIVED_BYTES, memoryBytes / 32));
+        largestFrameBytes = NodeSettings.defaults(memoryBytes).largestFrameBytes();
+        // Three quarters of it hold the largest frame.
+        halfReceived = new Allowance(Math.max(largestFrameBytes * 3L / 2, memoryBytes / 32));
         unsent = new Allowance(Math.max(LEAST_UNSENT_BYTES, memoryBytes / 4));
     }
 

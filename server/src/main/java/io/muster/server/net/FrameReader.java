@@ -59,6 +59,7 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
 
     /**
      * An array of at least this length for the next frame, or null to hold the input back until {@link #readHeldBack}.
+     * A shorter one gets the frame's start, and the rest is dropped.
      *
      * @param arrived whether all its bytes are here, so that {@link #onFrame} follows at once
      */
@@ -145,7 +146,8 @@ public abstract class FrameReader extends ChannelInboundHandlerAdapter {
                 return false;
             }
             int count = Math.min(length - filled, in.readableBytes());
-            in.readBytes(target, filled, count);
+            int kept = Math.clamp(target.length - filled, 0, count);
+            in.readBytes(target, Math.min(filled, target.length), kept).skipBytes(count - kept);
             filled += count;
             if (filled < length) {
                 frame = target;

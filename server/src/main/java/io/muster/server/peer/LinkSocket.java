@@ -1,11 +1,12 @@
 package io.muster.server.peer;
 
+import io.muster.protocol.Limits;
 import io.muster.server.net.FrameReader;
 import io.netty.channel.Channel;
 
 /** A greeted connection to a peer, which hands its packets to its link. Owned by the node thread. */
 final class LinkSocket extends FrameReader {
-    private static final int MAX_PACKET_BYTES = 64 << 20;
+    private static final int MAX_PACKET_BYTES = 2 * Limits.MAX_FRAME_BYTES;
 
     private final Link link;
 

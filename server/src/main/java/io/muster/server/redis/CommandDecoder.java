@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandDecoder extends ByteToMessageDecoder {
     /** Leaves room for the lengths of a script's commands. */
-    static final int MAX_COMMAND_BYTES = Limits.MAX_PAYLOAD_BYTES - 1024;
+    static final int MAX_COMMAND_BYTES = Limits.MODEST_PAYLOAD_BYTES - 1024;
 
     private static final int MAX_LINE_BYTES = 64 << 10;
     private static final int MAX_COMMAND_BYTES_OF_STRANGER = 16 << 10;
