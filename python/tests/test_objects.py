@@ -73,7 +73,7 @@ def test_s1_a_java_worker_rerun_in_python_makes_the_same_calls(cluster, run):
 
 
 @pytest.mark.parametrize("vectors", ["numpy", "array"])
-def test_the_largest_vectors_come_back_whole(run, vectors):
+def test_long_vectors_come_back_whole(run, vectors):
     doubles = numpy.random.default_rng().random(2 << 20)
     with muster.Client(namespace=run, vectors=vectors) as client:
         for sent in (doubles, (doubles * 2**62).astype("int64"), (doubles * 6e4 - 3e4).astype("int64")):

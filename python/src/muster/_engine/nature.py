@@ -13,7 +13,7 @@ ON_LEASE = ("renew", "release")
 
 _READS = {
     "counter": ["get"],
-    "map": ["get", "size", "all", "page", "keys"],
+    "map": ["get", "size", "all", "page"],
     "latch": ["count"],
     "barrier": ["status"],
     "allreduce": ["status"],

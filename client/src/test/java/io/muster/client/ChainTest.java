@@ -241,8 +241,8 @@ class ChainTest {
                 .limit(Limits.MAX_CHAIN_CALLS + 1)
                 .toArray(CompletableFuture<?>[]::new)));
         var tooLarge = ada.chainAsync(next -> {
-            next.value("a").setAsync(new byte[9 << 20]);
-            return next.value("b").setAsync(new byte[9 << 20]);
+            next.value("a").setAsync(new byte[33 << 20]);
+            return next.value("b").setAsync(new byte[33 << 20]);
         });
         var senseless = ada.chainAsync(next -> {
             round(next);

@@ -24,7 +24,7 @@ final class CombiningStage implements Router.LocalCalls {
     private final Store store;
     private final PathCounters counters;
     private final Recombiner recombiner;
-    private final ByteWriter due = new ByteWriter();
+    private ByteWriter due = new ByteWriter();
 
     CombiningStage(
             int self,
@@ -91,6 +91,9 @@ final class CombiningStage implements Router.LocalCalls {
                     primary, new CallSection((int) route, Envelopes.Kind.COMBINED, due.array(), 0, due.size()));
         }
         int bytes = due.size();
+        if (bytes >= Groups.KEPT_RUN_BYTES) {
+            due = new ByteWriter();
+        }
         due.refill();
         return bytes;
     }

@@ -54,6 +54,11 @@ public record NodeSettings(
                 HousekeepingSettings.defaults());
     }
 
+    /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
+    public int pieceBytes() {
+        return Math.clamp(queuedBytes / 8, 64, 1 << 20);
+    }
+
     /** The largest frame that this heap could ever take. */
     public int largestFrameBytes() {
         long payload = Math.clamp(largestCallBeside(0), Limits.MODEST_PAYLOAD_BYTES, Limits.MAX_PAYLOAD_BYTES);

@@ -102,6 +102,13 @@ abstract class Entries implements LiveObject {
         }
     }
 
+    /** Writing the rest of an open image is far quicker than keeping an old value for a good part of the keys. */
+    final void beforeChanging(int keys) {
+        if (image != null && keys > 1 && weight <= (long) keys * MapImage.HEAP_BYTES_PER_OLD_VALUE / 2) {
+            image.writeAhead();
+        }
+    }
+
     final KeyTree.Cursor cursor() {
         return tree.new Cursor();
     }
@@ -138,7 +145,7 @@ abstract class Entries implements LiveObject {
     final byte[] all() {
         return shared(SharedReads.Query.ALL, () -> {
             MapPage page = new MapPage(size, MAX_ALL_BYTES, true);
-            if (leastEncodedBytes > MAX_ALL_BYTES || !tree.scan(null, page)) {
+            if ((size > 1 && leastEncodedBytes > MAX_ALL_BYTES) || !tree.scan(null, page)) {
                 throw new Refusal(
                         Status.TOO_LARGE, "the map's " + size + " entries are over 16 MiB: read it with page");
             }

@@ -1,6 +1,7 @@
 package io.muster.objects;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Limits;
 
 /** One call of a method. The object ends it by exactly one of complete, park, or throwing {@link Refusal}. */
 public interface Invocation extends Context {
@@ -41,6 +42,14 @@ public interface Invocation extends Context {
 
     /** Throws {@link Refusal} unless so much more is free, which the call needs only for a while. */
     default void requireFree(long bytes) {}
+
+    /**
+     * For a value that is far larger than the calls that make it, which could otherwise be one that no node of this size
+     * can send. Throws {@link Refusal} unless the copies that reading it takes would fit.
+     */
+    default void requireRoomToSend(long resultBytes) {
+        requireFree(resultBytes > Limits.MODEST_PAYLOAD_BYTES ? 2 * resultBytes : 0);
+    }
 
     /** Reports what a merge has added. Log entries of version 1 put off their calls by this, and must do so again. */
     default void grew(long bytes) {}

@@ -7,7 +7,6 @@ import static java.util.Map.entry;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
-import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +165,7 @@ final class LiveMap extends Entries {
         } else if (merges.tryApply(this, call)) {
             call.complete(Results.NULL);
         } else {
-            throw new Refusal(Status.BAD_ARGUMENT, "these merges must run one by one");
+            merge(merges.toMerges(), call);
         }
     }
 

@@ -16,6 +16,7 @@ final class LiveValue implements LiveObject {
 
     private static final int VALUE = 1;
     private static final int WAITER = 2;
+    private static final int PIECE = 3;
 
     private final Waiters waiters = new Waiters();
     private Object stored = Results.NULL;
@@ -86,9 +87,17 @@ final class LiveValue implements LiveObject {
     @Override
     public Saved save() {
         Object saved = stored;
-        return new Records()
-                .add(VALUE, 1, (out, index) -> out.blob(Stored.result(saved)))
-                .add(WAITER, waiters.toArray());
+        Records records = new Records();
+        if (saved instanceof ChunkedResult chunked && chunked.pieces() > 1) {
+            records.add(PIECE, chunked.pieces(), (out, index) -> {
+                int section = out.bool(index == 0).beginSection();
+                chunked.writeNumberedPiece(out, index);
+                out.endSection(section);
+            });
+        } else {
+            records.add(VALUE, 1, (out, index) -> out.blob(Stored.result(saved)));
+        }
+        return records.add(WAITER, waiters.toArray());
     }
 
     @Override
@@ -96,10 +105,24 @@ final class LiveValue implements LiveObject {
         Records.read(part, tag -> {
             switch (tag) {
                 case VALUE -> stored = Stored.of(part.blob());
+                case PIECE -> restorePiece(part);
                 case WAITER -> waiters.add(part.varint());
                 default -> throw Records.unknown(tag);
             }
         });
+    }
+
+    private void restorePiece(ByteReader part) {
+        boolean isFirst = part.bool();
+        int length = part.i32();
+        ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+        if (isFirst) {
+            stored = ChunkedResult.readFirstPiece(piece);
+        } else if (stored instanceof ChunkedResult chunked) {
+            stored = chunked.withPiece(piece);
+        } else {
+            throw Records.unknown(PIECE);
+        }
     }
 
     @Override

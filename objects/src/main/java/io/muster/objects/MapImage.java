@@ -3,8 +3,10 @@ package io.muster.objects;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ final class MapImage implements LiveObject.Saved {
 
     private int nextPiece;
 
+    /** The rest of the parts, if they have been written ahead. */
+    private @Nullable Queue<byte[]> ahead;
+
     MapImage(KeyTree tree, int size, Runnable onClose) {
         this.onClose = onClose;
         this.tree = tree;
@@ -51,6 +56,8 @@ final class MapImage implements LiveObject.Saved {
                 map.replace(key, null, Stored.restore(piece));
             } else if (kind == LATER_PIECE && map.get(key) instanceof Accumulator accumulator) {
                 map.change(key, accumulator, () -> accumulator.readLaterPiece(piece));
+            } else if (kind == LATER_PIECE && map.get(key) instanceof ChunkedResult chunked) {
+                map.replace(key, chunked, chunked.withPiece(piece));
             } else {
                 throw Records.unknown(kind);
             }
@@ -79,8 +86,25 @@ final class MapImage implements LiveObject.Saved {
         return HEAP_BYTES_PER_OLD_VALUE + key.length() + (old == ABSENT ? 0 : Stored.heapBytes(old));
     }
 
+    /** Writes all that is left now, after which the map need not tell it of changes. */
+    void writeAhead() {
+        Queue<byte[]> parts = new ArrayDeque<>();
+        ByteWriter out = new ByteWriter();
+        for (boolean more = true; more; parts.add(out.take())) {
+            more = writePart(out);
+        }
+        ahead = parts;
+        oldValues.clear();
+        keptBytes = parts.stream().mapToLong(part -> part.length).sum();
+    }
+
     @Override
     public boolean writePart(ByteWriter out) {
+        if (ahead != null) {
+            keptBytes -= ahead.element().length;
+            out.raw(ahead.remove());
+            return !ahead.isEmpty();
+        }
         int full = out.size() + Records.PART_BYTES;
         if (unfinished != null) {
             writePiece(LATER_PIECE, Objects.requireNonNull(passed), unfinished, out, full);
@@ -104,7 +128,9 @@ final class MapImage implements LiveObject.Saved {
 
     @Override
     public void abandon() {
-        onClose.run();
+        if (ahead == null) {
+            onClose.run();
+        }
     }
 
     /** Returns whether the part can take more. */
@@ -125,7 +151,7 @@ final class MapImage implements LiveObject.Saved {
     private boolean write(Key key, Object value, ByteWriter out, int full) {
         passed = key;
         if (value != ABSENT) {
-            writePiece(ENTRY, key, value, out, full);
+            writePiece(ENTRY, key, Stored.toSave(value), out, full);
         }
         return hasEntriesLeft() && out.size() < full;
     }

@@ -30,13 +30,14 @@ final class MergeStep {
     static void applyAll(Merges merges, Entries map, Invocation call) {
         List<MergeStep> steps = stepsOf(merges, map);
         long room = Merges.roomForOldValues(steps.size());
-        long roomToRead = 0;
+        long largestNew = 0;
         for (MergeStep step : steps) {
-            room += step.roomForDenseForm();
-            roomToRead = Math.max(roomToRead, step.needsDenseForm() ? step.total.roomToRead() : 0);
+            long dense = step.roomForDenseForm();
+            room += dense;
+            largestNew = Math.max(largestNew, dense > 0 ? step.total.resultBytes() : 0);
         }
         call.reserveFootprint(room);
-        call.requireFree(roomToRead);
+        call.requireRoomToSend(largestNew);
 
         int newKeys = 0;
         long growth = 0;
@@ -49,6 +50,7 @@ final class MergeStep {
         call.reserveFootprint(roomForLayers);
         map.checkRoom(newKeys, growth);
         call.grew(growth);
+        map.beforeChanging(steps.size());
         for (MergeStep step : steps) {
             step.make(map, call.isVersion1());
         }
@@ -81,10 +83,6 @@ final class MergeStep {
         }
         long room = Entries.roomFor(key, old, (long) Long.BYTES * total.layout().length());
         return Footprint.atMost(Math.max(0, room));
-    }
-
-    private boolean needsDenseForm() {
-        return total.roomToRead() > 0 && roomForDenseForm() > 0;
     }
 
     /** Returns the room that an exact sum needs beyond its dense form. */

@@ -27,7 +27,10 @@ final class Merges implements Partial {
     /** A merge-all of more keys is wide: its parts would take too much heap, so they are read anew for each use. */
     private static final int MAX_UNPACKED_KEYS = 16_384;
 
-    private static final int HEAP_BYTES_PER_KEY = 128;
+    private static final int FEW_KEYS = 256;
+    private static final int BYTES_WORTH_A_KEY = 64;
+
+    static final int HEAP_BYTES_PER_KEY = 128;
     private static final byte[] MERGE = "merge".getBytes(UTF_8);
     private static final byte[] MERGE_ALL = "merge-all".getBytes(UTF_8);
 
@@ -47,7 +50,7 @@ final class Merges implements Partial {
                 Partial brief = call.argumentsLength() <= ShortMerges.MAX_COMBINED_BYTES
                         ? ShortMerges.of(argumentsOf(call), true)
                         : null;
-                return brief != null || hasWideMap(argumentsOf(call))
+                return brief != null || isSlowForItsBytes(argumentsOf(call))
                         ? brief
                         : readAll(new Arguments("merge-all", argumentsOf(call)));
             } catch (Refusal | MalformedException e) {
@@ -134,8 +137,10 @@ final class Merges implements Partial {
         return keys > MAX_UNPACKED_KEYS ? (long) MapImage.HEAP_BYTES_PER_OLD_VALUE * keys : 0;
     }
 
-    private static boolean hasWideMap(ByteReader arguments) {
-        return arguments.u8() == Values.MAP && arguments.count() > MAX_UNPACKED_KEYS;
+    /** Totals are added up on threads that small calls wait for, and each key here takes a microsecond or two. */
+    private static boolean isSlowForItsBytes(ByteReader arguments) {
+        int keys = arguments.u8() == Values.MAP ? arguments.count() : 0;
+        return keys > Math.min(MAX_UNPACKED_KEYS, FEW_KEYS + arguments.remaining() / BYTES_WORTH_A_KEY);
     }
 
     /** Reads what {@link #writeTo} wrote. */

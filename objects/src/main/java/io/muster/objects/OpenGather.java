@@ -42,6 +42,7 @@ final class OpenGather extends OpenRound {
         byte[] value = ((PartyValue) more).result();
         boolean isLast = count() + 1 == terms.parties();
         call.reserve(value.length + (isLast && isAllgather() && fits() ? givenBytes : 0));
+        call.requireRoomToSend(isLast && isAllgather() && fits() ? givenBytes + value.length : 0);
         if (isAllgather()) {
             givenBytes += value.length - 1;
         }

@@ -34,6 +34,7 @@ final class OpenSum extends OpenRound {
         call.reserve((long) Long.BYTES * total.layout().length()
                 + total.roomToStart(call.isBeforeVersion3())
                 + target.parties() / 8);
+        call.requireRoomToSend(total.resultBytes());
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
     }
 

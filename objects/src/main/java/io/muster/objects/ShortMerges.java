@@ -23,7 +23,7 @@ final class ShortMerges implements Partial {
 
     private static final int HEAP_BYTES_WHEN_EMPTY = 96;
 
-    /** A long's result is no longer than this, and any other value weighs eight bytes an element at most. */
+    /** A long's result is no longer than this, and no other value weighs more than this or eight bytes an element. */
     private static final int MOST_WEIGHT_OF_NUMBER = 12;
 
     private final Merge merge;
@@ -31,6 +31,9 @@ final class ShortMerges implements Partial {
 
     /** The sum of the members' largest integers: no order of them takes any key further from its start. */
     private long magnitude;
+
+    /** Whether only the totals must fit, and not every order of the members. */
+    private boolean isCollapsed;
 
     private ByteReader entries;
 
@@ -91,12 +94,17 @@ final class ShortMerges implements Partial {
         ByteReader in = rest(combined);
         Merge merge = Merge.read(in);
         int members = in.natural();
-        return in.u8() == KIND ? new ShortMerges(merge, members, in.varint(), in) : null;
+        if (in.u8() != KIND) {
+            return null;
+        }
+        ShortMerges merges = new ShortMerges(merge, members, in.varint(), in);
+        merges.isCollapsed = in.bool();
+        return merges;
     }
 
     @Override
     public void writeTo(ByteWriter out) {
-        merge.writeTo(out).varint(members).u8(KIND).varint(magnitude);
+        merge.writeTo(out).varint(members).u8(KIND).varint(magnitude).bool(isCollapsed);
         out.raw(entries.array(), entries.position(), entries.remaining());
     }
 
@@ -119,7 +127,7 @@ final class ShortMerges implements Partial {
         while (own.isOnEntry() || offered.isOnEntry()) {
             int order = !own.isOnEntry() ? 1 : !offered.isOnEntry() ? -1 : own.compareTo(offered);
             if (order == 0) {
-                if (!own.value.isLike(offered.value)) {
+                if (!own.value.isLike(offered.value) || magnitude + other.magnitude > own.value.most()) {
                     return false;
                 }
                 own.value.merge(merge, offered.value);
@@ -132,6 +140,7 @@ final class ShortMerges implements Partial {
         entries = new ByteReader(out.array(), 0, out.size());
         members += other.members;
         magnitude += other.magnitude;
+        isCollapsed = false;
         return true;
     }
 
@@ -153,7 +162,7 @@ final class ShortMerges implements Partial {
             } else if (!held.load(old, merge)
                     || !held.isLike(given.value)
                     || !held.suits(merge)
-                    || (magnitude > 0 && held.magnitude() >= Long.MAX_VALUE - magnitude)) {
+                    || (magnitude > 0 && held.magnitude() >= held.most() - magnitude)) {
                 return false;
             }
             room += merge == Merge.SUM ? given.value.layerBytes() : 0;
@@ -161,6 +170,7 @@ final class ShortMerges implements Partial {
         call.reserveFootprint(room);
         call.requireFree(Merges.roomForOldValues(keys));
         map.checkRoom(newKeys, growth);
+        map.beforeChanging(keys);
         cursor = map.cursor();
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
@@ -174,6 +184,39 @@ final class ShortMerges implements Partial {
             }
         }
         return true;
+    }
+
+    /** The same merges, in the form that can do or refuse anything. */
+    Merges toMerges() {
+        ByteWriter parts = new ByteWriter();
+        int keys = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
+            given.key().writeTo(parts).varint(magnitude).varint(1);
+            given.value.writeAsTerm(parts, members == 1 || isCollapsed);
+        }
+        ByteWriter out =
+                merge.writeTo(new ByteWriter()).varint(members).bool(true).varint(keys);
+        return Merges.readCombined(
+                new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()));
+    }
+
+    @Override
+    public boolean isSum() {
+        return merge == Merge.SUM;
+    }
+
+    @Override
+    public long growth() {
+        long bytes = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
+            bytes += Merges.HEAP_BYTES_PER_KEY + given.key().length() + (long) Long.BYTES * given.value.length();
+        }
+        return bytes;
+    }
+
+    @Override
+    public void collapse() {
+        isCollapsed = true;
     }
 
     @Override

@@ -95,16 +95,24 @@ final class Stored {
         }
     }
 
+    /** A sum of 64-bit elements that rounding leaves whole is saved as a result, since another replica may hold it so. */
+    static Object toSave(Object value) {
+        return value instanceof Accumulator sum && sum.layout().type().width() == Long.BYTES && sum.isPlain()
+                ? of(sum.result())
+                : value;
+    }
+
     /**
-     * Writes a piece of what a snapshot holds, stopping soon after the writer has {@code full} bytes if it can.
+     * Writes a piece of what {@link #toSave} gave, stopping soon after the writer has {@code full} bytes if it can.
      *
      * @param from 0 for the first piece, and then what the call before returned
      * @return 0 after the last piece
      */
     static int save(Object value, ByteWriter out, int from, int full) {
-        if (value instanceof Accumulator sum
-                && (from > 0 || sum.layout().type().width() < Long.BYTES || !sum.isPlain())) {
+        if (value instanceof Accumulator sum) {
             return sum.writePiece(out, from, full);
+        } else if (value instanceof ChunkedResult chunked && chunked.pieces() > 1) {
+            return chunked.writePiece(out, from);
         } else if (value instanceof ShortSum sum) {
             sum.toAccumulator().writeTo(out);
         } else {
@@ -117,6 +125,8 @@ final class Stored {
     static Object restore(ByteReader piece) {
         if (piece.peek() == Accumulator.TAG) {
             return of(Accumulator.readFirstPiece(piece));
+        } else if (piece.peek() == ChunkedResult.TAG) {
+            return ChunkedResult.readFirstPiece(piece);
         }
         return of(Results.begin(piece.remaining())
                 .raw(piece.array(), piece.position(), piece.remaining())

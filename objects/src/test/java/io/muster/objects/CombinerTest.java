@@ -87,7 +87,7 @@ class CombinerTest {
 
     /** Short values take a way of their own, unless one of them is near overflow. */
     @ParameterizedTest
-    @EnumSource(names = {"INT64", "FLOAT64"})
+    @EnumSource(names = {"INT32", "INT64", "FLOAT32", "FLOAT64"})
     void manyKeysAreMergedExactlyAloneAndInGroups(ElementType type) {
         for (int trial = 0; trial < TRIALS; trial++) {
             DoubleSupplier numbers = numbers(type);
@@ -107,7 +107,7 @@ class CombinerTest {
                 for (Map<String, Object> values : calls) {
                     alone.call("merge-all", values, op);
                     values.forEach((key, value) -> {
-                        if (models.putIfAbsent(key, new MergeModel(type, shapeOf(key), value)) != null) {
+                        if (models.putIfAbsent(key, new MergeModel(type, shapeOf(type, key), value)) != null) {
                             models.get(key).merge(op, value);
                         }
                     });
@@ -119,8 +119,9 @@ class CombinerTest {
                 assertThat(FakeHost.partsOf(image, () -> {})).containsExactlyElementsOf(before);
                 restored.reload();
                 for (FakeHost host : List.of(grouped, restored)) {
-                    if (!together
-                            || host.sendEncoded(Combiner.METHOD, write(total)).status() != Status.OK) {
+                    if (together) {
+                        host.sendEncoded(Combiner.METHOD, write(total)).value();
+                    } else {
                         calls.forEach(values -> host.call("merge-all", values, op));
                     }
                 }
@@ -140,16 +141,16 @@ class CombinerTest {
         Map<String, Object> values = new HashMap<>();
         for (int left = random.nextInt(150); left > 0; left--) {
             String key = "feature-".repeat(random.nextInt(3) * 5) + random.nextInt(60);
-            Number[] elements = new Number[shapeOf(key) == null ? 1 : shapeOf(key)[0]];
+            Number[] elements = new Number[shapeOf(type, key) == null ? 1 : shapeOf(type, key)[0]];
             Arrays.setAll(elements, i -> numberOf(type, numbers));
-            values.put(key, MergeModel.valueOf(type, shapeOf(key), elements));
+            values.put(key, MergeModel.valueOf(type, shapeOf(type, key), elements));
         }
         return values;
     }
 
-    private static int[] shapeOf(String key) {
+    private static int[] shapeOf(ElementType type, String key) {
         int length = Math.floorMod(key.hashCode(), 4);
-        return length == 0 ? null : new int[] {length};
+        return length == 0 && type.width() == Long.BYTES ? null : new int[] {Math.max(1, length)};
     }
 
     private static Number numberOf(ElementType type, DoubleSupplier numbers) {
@@ -165,7 +166,14 @@ class CombinerTest {
         assertThat(cancelling.absorb(partial("merge-all", Map.of("k", -1L << 61))))
                 .isFalse();
         map.call("put", "k", 1L << 62);
-        assertRefused(Status.BAD_ARGUMENT, cancelling);
+        assertRefused(Status.OVERFLOW, cancelling);
+        cancelling.collapse();
+        map.sendEncoded(Combiner.METHOD, write(cancelling)).value();
+        assertThat(map.call("all")).isEqualTo(Map.of("a", 1L, "k", 3L << 61));
+
+        Partial ints = partial("merge-all", Map.of("i", new int[] {1 << 30}));
+        assertThat(ints.absorb(partial("merge-all", Map.of("i", new int[] {1 << 30}))))
+                .isFalse();
     }
 
     @Test

@@ -94,6 +94,25 @@ class StoredValuesTest {
     }
 
     @Test
+    void aLargeValueIsSavedInTheSameSmallPartsHoweverItIsHeld() {
+        long[] counts = random.longs(500_001, -1L << 40, 1L << 40).toArray();
+        FakeHost value = new FakeHost(LiveValue.TYPE);
+        FakeHost merged = new FakeHost(LiveMap.TYPE);
+        value.call("set", counts);
+        for (FakeHost host : List.of(map, merged)) {
+            host.call(host == map ? "set" : "merge", "k", counts);
+            host.call("set", "later", 1);
+        }
+        assertThat(merged.parts()).containsExactlyElementsOf(map.parts());
+        for (FakeHost host : List.of(value, merged)) {
+            assertThat(host.parts()).allSatisfy(part -> assertThat(part.length).isLessThan(300_000));
+            host.reload();
+        }
+        assertThat(value.send("get").result).isEqualTo(Values.result(counts));
+        assertThat(merged.send("all").result).isEqualTo(map.send("all").result);
+    }
+
+    @Test
     void aSmallSparseMergeReservesWhatItUnpacksTo() {
         int length = 1 << 17;
         map.call("merge", "k", new SparseDoubles(length, new int[] {0}, new double[] {1}));

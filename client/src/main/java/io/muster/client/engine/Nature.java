@@ -28,7 +28,6 @@ enum Nature {
                     "map size",
                     "map all",
                     "map page",
-                    "map keys",
                     "latch count",
                     "barrier status",
                     "allreduce status",

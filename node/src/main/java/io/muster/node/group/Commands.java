@@ -24,6 +24,12 @@ final class Commands {
     /** Varint slots, falling: a group that version 0.1.0 forced gave up the range from each. Only replayed. */
     static final int LEGACY_CEDE = CALLS + 4;
 
+    /** Some bytes of a run of envelopes that is too long for one entry. */
+    static final int PIECE = CALLS + 5;
+
+    /** As {@link #CALLS}, with the bytes that end such a run in place of envelopes. */
+    static final int LAST_PIECE = CALLS + 6;
+
     /** In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
     private static final int ROOM = 3;
 
@@ -41,6 +47,16 @@ final class Commands {
         byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
         System.arraycopy(envelopes, from, command, header.size(), to - from);
         return command;
+    }
+
+    static byte[] piece(byte[] run, int from, int to) {
+        return new ByteWriter(1 + to - from).u8(PIECE).raw(run, from, to - from).array();
+    }
+
+    /** Turns what {@link #calls} made of a run's last bytes into its last piece. */
+    static byte[] asLastPiece(byte[] calls) {
+        calls[0] = (byte) LAST_PIECE;
+        return calls;
     }
 
     /** A {@link #CALLS} entry, read as far as its envelopes. One of version 1 has no room. */

@@ -42,6 +42,7 @@ public final class Group {
     final GroupHost host;
     final Audit audit;
     final RoomOffer offer = new RoomOffer();
+    final Pieces pieces = new Pieces();
 
     /** Groups split off this one whose state is on disk only as this one's snapshot and log. */
     final List<Group> dependants = new ArrayList<>();
@@ -62,6 +63,10 @@ public final class Group {
     private long savedIndex;
     private long unnoticedBytes;
     private boolean missedTick;
+
+    /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
+    private boolean wentAside;
+
     private long announcedTerm;
     private int announcedPrimary = Replica.NOBODY;
 
@@ -95,6 +100,7 @@ public final class Group {
         return state != null;
     }
 
+    /** It waits while the group {@link #isBusy}, so work that can be left for later should look first. */
     public GroupState state() {
         return lazyState().get();
     }
@@ -244,7 +250,8 @@ public final class Group {
 
     /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
     void apply() {
-        if (state != null && state.hasAside() && !state.isBusy()) {
+        if (wentAside && !isBusy()) {
+            wentAside = false;
             state(); // This turn is for all that has waited, before the next slow entry takes the state away again.
             if (missedTick && primary != null) {
                 missedTick = false;
@@ -271,19 +278,22 @@ public final class Group {
 
     /** Whether the next turn may find something to do even if no message comes. */
     boolean isWaiting() {
-        return replica.awaitsDisk() || (state != null && state.hasAside()) || (primary != null && primary.hasWork());
+        return replica.awaitsDisk() || wentAside || (primary != null && primary.hasWork());
     }
 
     /** Unless it is to apply everything, it stops at a slow entry. */
     void applyCommitted(long maxBytes) {
         for (long bytes = 0; appliedIndex < replica.commit() && bytes < maxBytes; ) {
-            if (maxBytes != Long.MAX_VALUE && state != null && state.hasAside()) {
+            if (maxBytes != Long.MAX_VALUE && wentAside) {
                 return;
             }
             Entry entry = replica.log().entryAt(++appliedIndex);
             bytes += entry.bytes().length;
             unnoticedBytes += entry.bytes().length;
+            pieces.dropUnlessOfTerm(entry.term());
             switch (entry.kind()) {
+                case Commands.PIECE -> pieces.add(entry);
+                case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
                 case Commands.CALLS -> applyCalls(entry);
                 case Commands.SPLIT -> applySplit(entry);
                 case Commands.LEGACY_CEDE -> applyCession(entry);
@@ -322,6 +332,7 @@ public final class Group {
         state = null; // Both may not fit.
         state = groups.hold(restored.get());
         appliedIndex = header.position().index();
+        pieces.restore(header.pieces());
         groups.activate(this);
     }
 
@@ -368,11 +379,21 @@ public final class Group {
         LazyState lazy = lazyState();
         Replies replies = primary == null ? Replies.NONE : services.replies();
         if (!groups.isLoading() && lazy.cost.isSlow(entry.bytes().length)) {
-            lazy.applyAside(entry, replies);
+            lazy.applyAside(List.of(entry), replies);
+            wentAside = true;
         } else if (primary == null && !groups.isLoading() && lazy.hasRoom()) {
             lazy.defer(entry);
         } else {
             lazy.applyNow(entry, replies);
+        }
+    }
+
+    private void applyPieces(List<Entry> all) {
+        if (groups.isLoading()) {
+            lazyState().applyNow(Pieces.join(all), Replies.NONE);
+        } else {
+            lazyState().applyAside(all, primary == null ? Replies.NONE : services.replies());
+            wentAside = true;
         }
     }
 

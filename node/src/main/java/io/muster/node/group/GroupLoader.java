@@ -144,6 +144,7 @@ final class GroupLoader {
         Log log = new Log(start.header().position(), start.header().membership());
         GroupRecord current = hasSnapshot ? GroupRecord.of(GroupRecord.Base.SNAPSHOT, record.hardState()) : record;
         Group group = groups.add(id, current, log, start.state(), true);
+        group.pieces.restore(start.header().pieces());
         if (start.parent() != null) {
             start.parent().dependants.add(group);
         }

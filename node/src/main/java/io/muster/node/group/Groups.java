@@ -32,10 +32,12 @@ import org.slf4j.LoggerFactory;
 
 /** The replicas on this node: creates and removes them, hands them their input and steps those that have work. */
 public final class Groups {
+    /** The bytes of a run of calls this long must not change once a group has been given it. Shorter ones are copied. */
+    public static final int KEPT_RUN_BYTES = 1 << 20;
+
     private static final Logger LOG = LoggerFactory.getLogger(Groups.class);
 
     private static final long FAR_BEHIND_ENTRIES = 64;
-    private static final long SLOW_ENTRY_BYTES = 1 << 20;
 
     public final ReplicaTrust trust;
 
@@ -116,6 +118,7 @@ public final class Groups {
     public List<LooseEnd> looseEnds() {
         return all().stream()
                 .filter(group -> group.isPrimary() && group.hasState())
+                .filter(group -> !group.isBusy())
                 .flatMap(group -> group.state().looseEnds().stream())
                 .toList();
     }
@@ -267,8 +270,11 @@ public final class Groups {
     }
 
     LazyState hold(GroupState state) {
-        long slowBytes = Math.min(SLOW_ENTRY_BYTES, services.settings().queuedBytes() / 8);
-        return new LazyState(state, runs, backupWorker, new ApplyCost(services.clock()::nanos, slowBytes));
+        return new LazyState(
+                state,
+                runs,
+                backupWorker,
+                new ApplyCost(services.clock()::nanos, services.settings().pieceBytes()));
     }
 
     boolean isLoading() {

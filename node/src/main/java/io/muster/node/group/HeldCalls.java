@@ -3,7 +3,6 @@ package io.muster.node.group;
 import static io.muster.node.group.Backlog.ANY_PACE;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Queue;
 
 /** Lets a primary's calls into its log at the pace that the {@link Throttle} sets. Small ones never wait behind bulk. */
@@ -20,16 +19,16 @@ final class HeldCalls {
     }
 
     private final class Line {
-        final Queue<byte[]> runs = new ArrayDeque<>();
+        final Queue<BulkCalls.Run> runs = new ArrayDeque<>();
         long bytes;
         /** A run of any size may pass unless this is negative. */
         long allowance;
 
         void release() {
             while (!runs.isEmpty() && allowance >= 0) {
-                byte[] run = runs.remove();
-                bytes -= run.length;
-                pass(run, 0, run.length);
+                BulkCalls.Run run = runs.remove();
+                bytes -= run.length();
+                pass(run.bytes(), run.offset(), run.length());
             }
         }
 
@@ -66,7 +65,7 @@ final class HeldCalls {
         if (line.runs.isEmpty() && line.allowance >= 0) {
             line.pass(bytes, offset, length);
         } else {
-            line.runs.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            line.runs.add(BulkCalls.Run.keep(bytes, offset, length));
             line.bytes += length;
         }
     }

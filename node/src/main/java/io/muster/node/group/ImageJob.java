@@ -12,6 +12,7 @@ abstract class ImageJob {
     private final GroupState.Image image;
     private boolean begun;
     private boolean drained;
+    private long lastOldValueBytes;
 
     ImageJob(Group group) {
         this.group = group;
@@ -44,7 +45,10 @@ abstract class ImageJob {
     }
 
     final long oldValueBytes() {
-        return drained ? 0 : image().keptBytes();
+        if (drained || !state.isBusy()) {
+            lastOldValueBytes = drained ? 0 : image().keptBytes();
+        }
+        return lastOldValueBytes;
     }
 
     void step() {

@@ -85,11 +85,6 @@ final class LazyState {
         return aside != null && owedBytes.get() > 0;
     }
 
-    /** Whether a slow entry is being applied, or has been and nobody has used the state since. */
-    boolean hasAside() {
-        return aside != null;
-    }
-
     long asideBytes() {
         return aside == null ? 0 : aside.bytes;
     }
@@ -105,17 +100,15 @@ final class LazyState {
         apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies, false));
     }
 
-    /** Has the other thread apply a slow entry, and then wake the node thread. */
-    void applyAside(Entry calls, Replies replies) {
+    /** Has the other thread apply a slow entry, or one in {@link Pieces}, and then wake the node thread. */
+    void applyAside(List<Entry> entries, Replies replies) {
         if (aside != null) {
             get();
         }
         handOver();
+        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
         aside = new Owed(
-                List.of(calls),
-                calls.bytes().length,
-                replies == Replies.NONE ? replies : new LateReplies(replies),
-                true);
+                new ArrayList<>(entries), bytes, replies == Replies.NONE ? replies : new LateReplies(replies), true);
         owe(aside);
     }
 
@@ -193,7 +186,12 @@ final class LazyState {
     }
 
     private void apply(CallRuns runs, Owed next) {
-        int calls = cost.apply(runs, state, next.entries, next.bytes, next.replies);
+        List<Entry> entries = next.entries;
+        if (entries.getLast().kind() == Commands.LAST_PIECE) {
+            entries = List.of(Pieces.join(entries));
+            next.entries.clear(); // They may be the last thing to keep the pieces alive.
+        }
+        int calls = cost.apply(runs, state, entries, next.bytes, next.replies);
         if (next.replies != Replies.NONE) {
             callsServed.addAndGet(calls);
         }

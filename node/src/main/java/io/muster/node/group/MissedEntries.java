@@ -58,8 +58,9 @@ final class MissedEntries {
         long ceiling = 0;
         for (Entry entry : entries) {
             bytes += entry.bytes().length;
-            Room room =
-                    entry.kind() == Commands.CALLS ? Commands.Calls.read(entry).room() : null;
+            Room room = entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE
+                    ? Commands.Calls.read(entry).room()
+                    : null;
             if (room != null) {
                 ceiling = Math.max(ceiling, room.ceiling());
             }

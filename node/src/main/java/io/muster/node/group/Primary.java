@@ -25,6 +25,8 @@ final class Primary {
     /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
     private static final int BATCHES_IN_FLIGHT = 2;
 
+    private static final int PIECES_IN_FLIGHT = 4;
+
     /** Audits read the whole state, so they come more rarely on a node that holds much. */
     private static final long AUDITED_BYTES_PER_MILLI = 5_000;
 
@@ -42,11 +44,18 @@ final class Primary {
     private final Envelopes probed = new Envelopes();
     private final Envelope retry = new Envelope();
     private final Batch gathered = new Batch();
+    private final BulkCalls bulk = new BulkCalls();
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
     private final Deque<Reads> reads = new ArrayDeque<>();
+
+    /** Retries are looked up in the state, so they wait here while another thread has that. */
+    private final Deque<BulkCalls.Run> retries = new ArrayDeque<>(0);
+
+    /** Of both. */
     private long readBytes;
+
     private long lastProposalAt;
     private long nextAuditAt;
     private long auditedIndex;
@@ -65,7 +74,7 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || !reads.isEmpty() || held.bytes() > 0;
+        return !gathered.isEmpty() || !reads.isEmpty() || held.bytes() > 0 || !bulk.isEmpty() || !retries.isEmpty();
     }
 
     /** The bytes of reads are kept, and must not change. */
@@ -77,11 +86,11 @@ final class Primary {
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             held.add(bytes, offset, length);
+        } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
+            retries.add(new BulkCalls.Run(bytes, offset, length));
+            readBytes += length;
         } else {
-            sift(kind, busy, envelopes.wrap(bytes, offset, length));
-            envelopes.release();
-            probed.release();
-            retry.call().release();
+            sift(kind == Envelopes.Kind.RETRIES && !group.isBusy(), busy, bytes, offset, length);
         }
         services.memory().onQueued(queuedBytes() - queuedBefore);
         if (gathered.isFull() && leader.acceptsProposals()) {
@@ -96,10 +105,18 @@ final class Primary {
         if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
             proposeGathered();
         }
+        while (!bulk.isEmpty() && leader.acceptsProposals() && hasRoomForBulk()) {
+            bulk.takeNext(services.settings().pieceBytes(), this::proposeBulk);
+        }
     }
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary (R1). */
     int serveReads(GroupState state, CallRuns runs) {
+        while (!retries.isEmpty()) {
+            BulkCalls.Run run = retries.removeFirst();
+            readBytes -= run.length();
+            sift(true, false, run.bytes(), run.offset(), run.length());
+        }
         int served = 0;
         long confirmed = reads.isEmpty() ? 0 : leader.confirmedRound();
         while (!reads.isEmpty()
@@ -153,11 +170,12 @@ final class Primary {
     }
 
     /** Answers the retries that have a record, and gathers or puts off the other calls. */
-    private void sift(Envelopes.Kind kind, boolean busy, Envelopes run) {
+    private void sift(boolean looksUp, boolean busy, byte[] bytes, int offset, int length) {
+        Envelopes run = envelopes.wrap(bytes, offset, length);
         Replies replies = services.replies();
         while (run.next()) {
             CombinedView combined = run.isCombined() ? CombinedView.read(run.body()) : null;
-            if (kind == Envelopes.Kind.RETRIES && answersRetry(run, combined)) {
+            if (looksUp && answersRetry(run, combined)) {
                 continue;
             }
             if (!busy) {
@@ -168,6 +186,9 @@ final class Primary {
                 combined.forEachSender((origin, tag) -> replies.send(origin, tag, BUSY));
             }
         }
+        envelopes.release();
+        probed.release();
+        retry.call().release();
     }
 
     private boolean answersRetry(Envelopes run, @Nullable CombinedView combined) {
@@ -180,7 +201,22 @@ final class Primary {
 
     /** The calls that have been taken and not yet applied. */
     long queuedBytes() {
-        return held.bytes() + gathered.bytes() + readBytes + group.replica.log().bytesAfter(group.appliedIndex());
+        return held.bytes() + bulk.bytes() + gathered.bytes() + readBytes + unappliedBytes();
+    }
+
+    private long unappliedBytes() {
+        return group.replica.log().bytesAfter(group.appliedIndex())
+                + group.lazyState().asideBytes();
+    }
+
+    /** Bulk is let in by the time that it will take. Pieces take none, and go as fast as they are committed. */
+    private boolean hasRoomForBulk() {
+        if (bulk.isWithinRun()) {
+            long uncommittedBytes = group.replica.log().bytesAfter(group.replica.commit());
+            return uncommittedBytes
+                    < (long) PIECES_IN_FLIGHT * services.settings().pieceBytes();
+        }
+        return !group.lazyState().cost.isBacklog(unappliedBytes() + gathered.bytes());
     }
 
     private boolean isOverloaded(int length) {
@@ -199,6 +235,11 @@ final class Primary {
 
     /** A large run would be proposed at once anyway, so it is spared the copy. */
     private void gather(byte[] bytes, int offset, int length) {
+        boolean isLong = length > 2 * services.settings().pieceBytes();
+        if (isLong || (length >= BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
+            bulk.add(bytes, offset, length);
+            return;
+        }
         if (length < Batch.FULL_BYTES || !leader.acceptsProposals()) {
             gathered.add(bytes, offset, length);
             return;
@@ -206,19 +247,29 @@ final class Primary {
         if (!gathered.isEmpty()) {
             proposeGathered();
         }
-        propose(room(), bytes, offset, offset + length);
+        leader.propose(entryOf(room(), bytes, offset, offset + length));
         batchEnds.enqueue(group.replica.log().lastIndex());
+    }
+
+    private void proposeBulk(BulkCalls.Run run, int from, int to) {
+        if (to < run.length()) {
+            leader.propose(Commands.piece(run.bytes(), run.offset() + from, run.offset() + to));
+        } else {
+            byte[] calls = entryOf(room(), run.bytes(), run.offset() + from, run.offset() + to);
+            leader.propose(from == 0 ? calls : Commands.asLastPiece(calls));
+        }
     }
 
     private void proposeGathered() {
         Room room = room();
-        gathered.drainTo((calls, from, to) -> propose(room, calls, from, to));
+        gathered.drainTo((calls, from, to) -> leader.propose(entryOf(room, calls, from, to)));
         batchEnds.enqueue(group.replica.log().lastIndex());
     }
 
-    private void propose(Room room, byte[] calls, int from, int to) {
+    private byte[] entryOf(Room room, byte[] calls, int from, int to) {
         NodeClock clock = services.clock();
-        leader.propose(Commands.calls(clock.now() - lastProposalAt, clock.clusterTime(), room, calls, from, to));
+        long elapsedMillis = clock.now() - lastProposalAt;
         lastProposalAt = clock.now();
+        return Commands.calls(elapsedMillis, clock.clusterTime(), room, calls, from, to);
     }
 }

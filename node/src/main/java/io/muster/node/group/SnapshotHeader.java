@@ -2,28 +2,48 @@ package io.muster.node.group;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.replication.Entry;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Position;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A snapshot's first chunk: the point in the log that the image after it stands for. */
-record SnapshotHeader(Position position, Membership membership) {
+/**
+ * A snapshot's first chunk: the point in the log that the image after it stands for.
+ *
+ * @param pieces what had been applied there of a call that is logged in {@link Pieces}
+ */
+record SnapshotHeader(Position position, Membership membership, List<Entry> pieces) {
     private static final int FORMAT = 1;
+
+    SnapshotHeader(Position position, Membership membership) {
+        this(position, membership, List.of());
+    }
 
     static SnapshotHeader of(Group group) {
         Log log = group.replica.log();
-        return new SnapshotHeader(log.positionAt(group.appliedIndex()), log.membershipAt(group.appliedIndex()));
+        return new SnapshotHeader(
+                log.positionAt(group.appliedIndex()), log.membershipAt(group.appliedIndex()), group.pieces.toList());
     }
 
     byte[] encode() {
         ByteWriter out = new ByteWriter().varint(FORMAT);
         position.write(out);
-        return membership.write(out).toArray();
+        membership.write(out);
+        pieces.forEach(piece -> out.varint(piece.term()).blob(piece.bytes()));
+        return out.toArray();
     }
 
     static SnapshotHeader decode(byte[] chunk) {
         ByteReader in = new ByteReader(chunk);
         GroupRecord.expectFormat(in, FORMAT, "a snapshot");
-        return new SnapshotHeader(Position.read(in), Membership.read(in));
+        Position position = Position.read(in);
+        Membership membership = Membership.read(in);
+        List<Entry> pieces = new ArrayList<>();
+        while (in.hasMore()) {
+            pieces.add(new Entry(in.varint(), in.blob()));
+        }
+        return new SnapshotHeader(position, membership, pieces);
     }
 }

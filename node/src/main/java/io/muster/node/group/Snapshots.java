@@ -1,7 +1,6 @@
 package io.muster.node.group;
 
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.Limits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,9 +19,6 @@ final class Snapshots {
 
     /** Not counting those that are stuck, which must not keep other peers waiting. */
     private static final int MAX_UPLOADS = 2;
-
-    /** An image may always keep the largest value that it is writing, and a chunk that holds it. */
-    private static final long LEAST_KEPT_BYTES = 2L * Limits.MAX_FRAME_BYTES + (4 << 20);
 
     private static final long PLAN_EVERY_MILLIS = 50;
 
@@ -185,7 +181,12 @@ final class Snapshots {
     }
 
     long oldValueLimit() {
-        return Math.max(services.memory().spareBytes(), LEAST_KEPT_BYTES / 2);
+        return Math.max(services.memory().spareBytes(), leastKeptBytes() / 2);
+    }
+
+    /** An image may always keep the largest value that it is writing, and a chunk that holds it. */
+    private long leastKeptBytes() {
+        return 2L * services.settings().largestFrameBytes() + (4 << 20);
     }
 
     void tick() {
@@ -258,7 +259,7 @@ final class Snapshots {
                 .filter(job -> !(job instanceof ImageJob.Digest) && !(job instanceof Upload upload && upload.isStuck()))
                 .mapToLong(ImageJob::oldValueBytes)
                 .sum();
-        if (kept > Math.max(2 * spare, LEAST_KEPT_BYTES)) {
+        if (kept > Math.max(2 * spare, leastKeptBytes())) {
             ImageJob costliest = Collections.max(jobs, Comparator.comparingLong(ImageJob::keptBytes));
             LOG.warn(
                     "Group {}: giving up a snapshot, because calls change the data faster than it is written",
@@ -328,7 +329,7 @@ final class Snapshots {
     }
 
     private boolean maySave(Group group) {
-        return isFree(group) && !wantedAt.containsKey(group.id);
+        return isFree(group) && !group.isBusy() && !wantedAt.containsKey(group.id);
     }
 
     /** An audit gives way to anything else. */

@@ -144,7 +144,8 @@ final class Layer {
             return;
         }
         if (count == listed.length) {
-            places = listed = Arrays.copyOf(listed, count + count / 2 + 1);
+            listed = Arrays.copyOf(listed, count + count / 2 + 1);
+            places = listed;
             values = Arrays.copyOf(values, listed.length);
         }
         System.arraycopy(listed, entry, listed, entry + 1, count - entry);
@@ -165,7 +166,8 @@ final class Layer {
             count = length;
             return;
         }
-        short[] listed = places = new short[notZero];
+        short[] listed = new short[notZero];
+        places = listed;
         values = new double[notZero];
         count = 0;
         for (int place = 0; count < notZero; place++) {

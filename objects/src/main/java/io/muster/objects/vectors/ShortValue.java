@@ -12,20 +12,21 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A register for a long, a double or a short vector of either, so that a merge of many keys makes no object for each.
+ * A register for a long, a double or a short vector of numbers, so that a merge of many keys makes no object for each.
  * Its sums are exact, in layers as a {@link FloatingChunk}'s are. It adds only numbers that are far from overflow, and
  * leaves the others to an {@link Accumulator}.
  */
 public final class ShortValue {
     public static final int MAX_LENGTH = 63;
 
-    /** With the length of a vector, or 0 for a number, this makes a value's form. */
+    // With the length of a vector, or 0 for a number, these make a value's form.
     private static final int FLOATING = 64;
+    private static final int NARROW = 128;
 
     /** More than any sum of doubles has. */
     private static final int MAX_DEPTH = 255;
 
-    private static final Layout[] LAYOUT_BY_FORM = new Layout[2 * FLOATING];
+    private static final Layout[] LAYOUT_BY_FORM = new Layout[2 * NARROW];
 
     static {
         Arrays.setAll(LAYOUT_BY_FORM, ShortValue::layoutOf);
@@ -42,6 +43,9 @@ public final class ShortValue {
     /** Reads a call's value. Returns false, having read some of it, if that is of another kind. */
     public boolean readOperand(ByteReader in) {
         int tag = in.u8();
+        if (tag == Values.ARRAY) {
+            return readNarrow(in, Layout.read(in, tag));
+        }
         boolean isVector = tag == Values.LONGS || tag == Values.DOUBLES;
         long given = isVector ? in.varint() : 0;
         if (isVector ? given < 1 || given > MAX_LENGTH : tag != Values.LONG && tag != Values.DOUBLE) {
@@ -59,10 +63,27 @@ public final class ShortValue {
         return true;
     }
 
+    private boolean readNarrow(ByteReader in, Layout layout) {
+        int given = formOf(layout);
+        if (given < NARROW) {
+            return false;
+        }
+        shape(given, 1);
+        Elements elements = Elements.read(in, layout);
+        for (int i = 0; i < length; i++) {
+            if (isFloating()) {
+                cells[i] = elements.doubleAt(i);
+            } else {
+                integers[i] = elements.longAt(i);
+            }
+        }
+        return true;
+    }
+
     /** Reads what {@link #writeTo} wrote. */
     public void read(ByteReader in) {
-        int given = in.upTo(LAYOUT_BY_FORM.length - 1);
-        shape(given, given >= FLOATING ? in.upTo(MAX_DEPTH) : 1);
+        int given = in.u8();
+        shape(given, (given & FLOATING) != 0 ? in.upTo(MAX_DEPTH) : 1);
         if (depth == 0) {
             throw new MalformedException("a sum has no layers");
         }
@@ -88,11 +109,11 @@ public final class ShortValue {
             shape(longs.length, 1);
             System.arraycopy(longs, 0, integers, 0, length);
             return true;
-        } else if (stored instanceof ShortSum sum && sum.layout.tag() != Values.ARRAY) {
+        } else if (stored instanceof ShortSum sum && formOf(sum.layout) >= 0) {
             if (merge != Merge.SUM) {
                 return load(sum.toAccumulator().encodeResult(), merge);
             }
-            shape(FLOATING | (sum.layout.isScalar() ? 0 : sum.layout.length()), sum.cells.length / sum.layout.length());
+            shape(formOf(sum.layout), sum.cells.length / sum.layout.length());
             System.arraycopy(sum.cells, 0, cells, 0, sum.cells.length);
             return !sum.hasExcess;
         }
@@ -108,18 +129,49 @@ public final class ShortValue {
             System.arraycopy(cells, 0, sum.cells, 0, depth * length);
             return sum;
         }
-        if (form > 0 && !isFloating()) {
+        if (form > 0 && form < FLOATING) {
             long[] longs = old instanceof long[] same ? same : new long[length];
             System.arraycopy(integers, 0, longs, 0, length);
             return longs;
         }
-        LAYOUT_BY_FORM[form].writeTo(writer.u8(Status.OK.code()));
-        if (isFloating()) {
-            writeDoubles(writer, length);
-        } else {
-            writer.signed(integers[0]);
-        }
+        writeOperand(writer.u8(Status.OK.code()));
         return writer.take();
+    }
+
+    /**
+     * Writes it for {@link Term#read}.
+     *
+     * @param isOneOperand whether a sum of integers is to be checked for overflow as if it were one call's
+     */
+    public void writeAsTerm(ByteWriter out, boolean isOneOperand) {
+        if (depth > 1) {
+            ((ShortSum) store(null)).toAccumulator().writeTo(out);
+        } else if (isFloating() || isOneOperand) {
+            writeOperand(out);
+        } else {
+            LAYOUT_BY_FORM[form].writeTo(out.u8(Accumulator.TAG));
+            PackedLongs.writeElements(out, Arrays.copyOf(integers, length));
+        }
+    }
+
+    private void writeOperand(ByteWriter out) {
+        LAYOUT_BY_FORM[form].writeTo(out);
+        if (form >= NARROW) {
+            for (int i = 0; i < length; i++) {
+                out.i32(isFloating() ? Float.floatToIntBits((float) cells[i]) : (int) integers[i]);
+            }
+        } else if (isFloating()) {
+            writeDoubles(out, length);
+        } else if (form == 0) {
+            out.signed(integers[0]);
+        } else {
+            PackedLongs.writeElements(out, Arrays.copyOf(integers, length));
+        }
+    }
+
+    /** The largest integer that it can hold. */
+    public long most() {
+        return form >= NARROW && !isFloating() ? Integer.MAX_VALUE : Long.MAX_VALUE;
     }
 
     public int length() {
@@ -186,7 +238,7 @@ public final class ShortValue {
     }
 
     private boolean isFloating() {
-        return form >= FLOATING;
+        return (form & FLOATING) != 0;
     }
 
     private void shape(int newForm, int newDepth) {
@@ -216,10 +268,21 @@ public final class ShortValue {
         }
     }
 
+    /** Or -1 if it has none. */
+    private static int formOf(Layout layout) {
+        int form = (layout.type().isFloating() ? FLOATING : 0)
+                | (layout.type().width() < Long.BYTES ? NARROW : 0)
+                | (layout.isScalar() ? 0 : layout.length() & MAX_LENGTH);
+        return LAYOUT_BY_FORM[form].equals(layout) && layout.length() > 0 ? form : -1;
+    }
+
     private static Layout layoutOf(int form) {
-        ElementType type = form >= FLOATING ? ElementType.FLOAT64 : ElementType.INT64;
+        boolean floating = (form & FLOATING) != 0;
+        if (form >= NARROW) {
+            return Layout.of(floating ? ElementType.FLOAT32 : ElementType.INT32, form & MAX_LENGTH);
+        }
         return (form & MAX_LENGTH) > 0
-                ? Layout.of(type, form & MAX_LENGTH)
-                : Layout.read(new ByteReader(new byte[0]), form >= FLOATING ? Values.DOUBLE : Values.LONG);
+                ? Layout.of(floating ? ElementType.FLOAT64 : ElementType.INT64, form & MAX_LENGTH)
+                : Layout.read(new ByteReader(new byte[0]), floating ? Values.DOUBLE : Values.LONG);
     }
 }

@@ -4,7 +4,6 @@ import io.muster.objects.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
-import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
@@ -120,13 +119,9 @@ public final class Total {
         return new Total(merge, Operand.read(new ByteReader(result, 1, result.length - 1)));
     }
 
-    /**
-     * What must be free beside a new array's own room, for the copies that reading it takes. A few bytes of a sparse
-     * vector could otherwise make a value that no node of this size can send.
-     */
-    public long roomToRead() {
-        long resultBytes = (long) layout.type().width() * layout.length();
-        return resultBytes > Limits.MODEST_PAYLOAD_BYTES ? 2 * resultBytes : 0;
+    /** About the length of the result that will hold it. */
+    public long resultBytes() {
+        return (long) layout.type().width() * layout.length();
     }
 
     /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */

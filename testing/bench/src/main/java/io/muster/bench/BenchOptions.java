@@ -1,6 +1,5 @@
 package io.muster.bench;
 
-import io.muster.protocol.Limits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +14,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("FieldCanBeFinal")
 public final class BenchOptions {
     private static final Pattern PART = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
-    private static final int MAX_BYTES = Limits.MAX_VECTOR_LENGTH * Long.BYTES;
+    private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_OBJECTS = 60_000_000;
     private static final int MAX_WORKERS = 1_000_000;
     private static final int MAX_SECONDS = 7 * 24 * 3600;

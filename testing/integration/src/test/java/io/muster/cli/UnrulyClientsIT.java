@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.SparePorts;
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.node.NodeSettings;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -122,6 +125,16 @@ class UnrulyClientsIT {
         bystander.call("value", "large", "set", (Object) value);
         assertThat(Arrays.mismatch((byte[]) bystander.read("value", "large", "get"), value))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void aCallThatThisHeapCouldNeverTakeIsRefusedOnAConnectionThatGoesOn() {
+        assertThatThrownBy(() -> bystander.value("model").set(new byte[60 << 20]))
+                .isInstanceOfSatisfying(
+                        DidNotHappenException.class,
+                        refusal -> assertThat(refusal.status()).isEqualTo(Status.FULL))
+                .hasMessageContaining("heap");
+        assertThat(bystander.value("model").get()).isNull();
     }
 
     @Test
@@ -265,8 +278,10 @@ class UnrulyClientsIT {
     }
 
     private void beginLargestFrames(int connections) throws IOException {
-        byte[] start =
-                new ByteWriter().i32(Limits.MAX_FRAME_BYTES).u8(Frames.CALL).toArray();
+        byte[] start = new ByteWriter()
+                .i32(NodeSettings.defaults(512 << 20).largestFrameBytes())
+                .u8(Frames.CALL)
+                .toArray();
         for (int i = 0; i < connections; i++) {
             greeted().getOutputStream().write(start);
         }

@@ -384,9 +384,10 @@ public final class Machine {
     }
 
     void applyingAsPrimary(int group) {
-        if (running != null) {
-            running.node().replicas().stream()
-                    .filter(replica -> replica.id() == group)
+        RunningNode node = running;
+        if (node != null) {
+            node.node().replicas().stream()
+                    .filter(replica -> replica.id() == group && !node.hasHandedOver(replica))
                     .forEach(replica -> audit.applying(replica.report()));
         }
     }

@@ -10,6 +10,7 @@ import io.muster.node.NodeStatus;
 import io.muster.node.PathEvent;
 import io.muster.node.Seat;
 import io.muster.node.Surroundings;
+import io.muster.node.group.Group;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
@@ -26,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,7 @@ public final class RunningNode {
     private final SimulatedThread thread;
     private final Store store;
     private final Node node;
+    private final Map<Group, Long> handedOver = new WeakHashMap<>();
     private final List<RelayThread> relays = new ArrayList<>();
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final Set<Machine> peers = new LinkedHashSet<>();
@@ -127,8 +130,26 @@ public final class RunningNode {
         return SimulatedThread.SLEEP;
     }
 
+    /** Whether the replica's last entry was left to the other thread in an earlier turn, and audited then. */
+    boolean hasHandedOver(Group replica) {
+        return handedOver.getOrDefault(replica, -1L) == replica.appliedIndex();
+    }
+
+    /** A primary relies on a slow entry when it hands it over. By the time that it runs, the term may be another. */
+    private void auditSlowEntries() {
+        for (Group replica : node.replicas()) {
+            if (replica.isBusy() && !hasHandedOver(replica)) {
+                handedOver.put(replica, replica.appliedIndex());
+                if (replica.report().primary() == node.id()) {
+                    machine.audit().applying(replica.report());
+                }
+            }
+        }
+    }
+
     private long turn() {
         boolean more = node.turn();
+        auditSlowEntries();
         if (node.isRemoved()) {
             machine.retire();
         } else if (node.fencedBecause() != null) {

@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Namespace;
 import io.muster.node.Lane;
 import io.muster.node.combine.CombinedView;
-import io.muster.protocol.Limits;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -213,7 +212,7 @@ class CombiningStoriesTest extends CombiningStory {
     void aTotalThatWouldFitNoPacketIsDroppedAndItsMembersRunAllTheSame() {
         int[] indices = IntStream.range(0, 190_000).map(i -> 11 * i).toArray();
         SparseLongs sparse = new SparseLongs(
-                Limits.MAX_VECTOR_LENGTH,
+                2 << 20,
                 indices,
                 IntStream.of(indices).mapToLong(i -> (1L << 60) + i).toArray());
         Map<String, SparseLongs> keys = Map.of("a", sparse, "b", sparse, "c", sparse, "d", sparse);

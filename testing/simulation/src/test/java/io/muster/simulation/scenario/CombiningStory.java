@@ -52,7 +52,7 @@ abstract class CombiningStory extends Story {
     }
 
     void assertAllSucceed(List<Answer> answers) {
-        assertThat(answers).allMatch(answer -> resultOf(answer).isOk());
+        assertThat(answers.stream().map(this::resultOf)).allMatch(result -> result.isOk());
     }
 
     /** By the nodes that are running. */

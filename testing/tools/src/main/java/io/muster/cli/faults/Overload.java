@@ -9,7 +9,6 @@ import io.muster.faults.load.Load;
 import io.muster.faults.load.Paced;
 import io.muster.faults.record.Caller;
 import io.muster.faults.record.Exchange;
-import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Vector;
@@ -197,7 +196,7 @@ final class Overload {
     }
 
     private static Vector largest(Trial trial) {
-        return vector(trial, Limits.MAX_VECTOR_LENGTH);
+        return vector(trial, (16 << 20) / Long.BYTES);
     }
 
     /** The elements are too large to pack, and small enough that a hundred can be summed. */
