@@ -34,13 +34,14 @@ final class JoinOptions {
         byMachine.put(copy, addressesOf(original));
     }
 
-    /** The manual asks for a new option in one case only: the node has moved, and every node that it knows has moved or is blank. */
+    /** The manual asks for a new option in one case only: the node is not where it is listed, and every node that it knows has moved or is blank. */
     void reviseIfAllHaveMoved(Machine machine, ClusterMap known) {
         List<String> addresses = Stream.concat(
                         addressesOf(machine).stream(), known.members().stream().map(Member::address))
                 .toList();
-        if (!machine.address().equals(known.addressOf(machine.id()))
-                && othersThan(machine).noneMatch(other -> addresses.contains(other.address()))) {
+        boolean isAtListedAddress = Stream.of(known, cluster.newestMap())
+                .allMatch(map -> machine.address().equals(map.addressOf(machine.id())));
+        if (!isAtListedAddress && othersThan(machine).noneMatch(other -> addresses.contains(other.address()))) {
             machine.count("given a new --join");
             nameTwoMembers(machine);
         }
