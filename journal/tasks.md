@@ -1,7 +1,7 @@
 # Tasks that count once
 
-All timings are from a 32-core machine that other builds kept at a load of 30 to 190. Those of tasks that sleep repeat to
-within 5%. The others differed by a factor of two or three between equal runs.
+Unless a section says otherwise, timings are from a 32-core machine that other builds kept at a load of 30 to 190. Those of tasks
+that sleep repeat to within 5%. The others differed by a factor of two or three between equal runs.
 
 ## The problem
 
@@ -12,35 +12,60 @@ several groups, and that the second attempt may differ from the first.
 
 ## How a task's writes count once
 
-Only the last option was built. The others fell to counter-examples.
-
-| Option | Why not |
+| Option | What became of it |
 |---|---|
 | The task is a named client, and its calls are numbered in order for each object | Python orders a set of strings differently in each process. One attempt merges `a` and dies; the next merges `b` under the same number, then `a`. So `a` counts twice and `b` never. |
-| The same, numbered by key too | A merge under the worker's own name, or into a map chosen by a timing, counts once for each attempt. A frozen duplicate could add one long after the set was done. |
-| Send the writes to the tasks' object, which keeps the first set and passes it on | Exact for any task, but every byte of a round goes through one group, and cannot be combined on the way. |
-| **Hold the writes in the client, and send them behind a commit** | Costs one more replicated step, and writes have no results. |
+| The same, numbered by key too | A merge under the worker's own name counts once for each attempt. A frozen duplicate could add one long after the set was done. |
+| Send the writes to the tasks' object, which keeps the first set and passes it on | Exact, but every byte of a round goes through one group, and cannot be combined on the way. |
+| Hold the writes in the client, and chain them behind a commit. A successor finishes a winner that was cut off, matched by a plan. | Released in 0.2.0 (442e9e6), and wrong. One SIGKILL spliced a 52 MB model from two attempts in 3 of 3 runs. 15,000 tasks of 256 merges filled a small cluster with records that nothing freed. |
+| The same, with every byte in the plan (4197f0f) | Right, but one worker's death aborts the set whenever attempts differ. |
+| **The home node stages a batch of attempts, the set commits it, and primaries finish what a dead node leaves** (53b8fbb) | Built. Four replicated steps for a batch, where there were three for each task. |
 
-A loser's chain breaks at its commit, so it writes nothing. That leaves the winner that is cut off among its writes. Its
-successor's writes are numbered by sorted object, method and key, and a record answers whatever the values. If the successor
-names other objects, nothing can make the task whole, so the commit carries a hash of that list and a mismatch aborts the set.
-A relay finishes the chain of a dead worker, so this takes a fault of a node as well. Going on with both attempts' writes would
-have been a silent double count.
+Choices within the last:
 
-A commit is accepted under a lapsed lease. Otherwise a Python worker whose native code starves the renewing thread could never
-finish a task.
+- **Staged writes are ordinary objects,** with a name that pins them to their target's slot. Splits, images, backups, quotas and drops then
+  needed no code. A hash tag could not do the pinning, since a name with a `}` in it fits in no tag.
+- **Tickets, not tombstones.** A late copy of `stage` can come after its piece has been applied and removed, and a late `apply` after that.
+  Remembering every batch in every group would be a record for each write again. Instead each staging gets a number that the slot never
+  repeats, and the commit names those numbers, so the second copy can never be applied. A timer finds it, and the set says to discard it.
+- **The set remembers only batches that are pending or were given up.** Any other that comes again has a task that is won.
+- **A large attempt's receipts stay with its worker,** so no node holds state between its parts, and it may change nodes half-way.
+- **Claims are idempotent by worker,** as a node's shared call has no record for each member. A renewal names its tasks: otherwise a stale
+  claim from a node that the worker had left could be granted a task that the worker then renewed for ever without knowing of it.
+- **Only an integer total must fit.** The node no longer has the members to run one by one, so a total that might overflow in some order
+  is turned into one operand and checked exactly.
 
-## Freeing the records
+Counter-examples found on paper, beyond those that the design came with:
 
-A write's record takes 48 bytes, which is 576 KB for a round of 6,000 tasks. No time limit is safe, because a frozen client
-can send the rest of its chain at any time. So the worker that ends a set raises its floor in the groups that were written to,
-and that floor stays. The set remembers up to 1,000 objects' names for this. If that worker dies first, the records stay until
-the namespace ends.
+| What happens | So |
+|---|---|
+| A write is refused and its piece is removed. A second node that is applying the batch takes the missing piece for applied, and goes on to put "ready". | Later pieces are discarded first, then the set is told, and the failed piece goes last. |
+| A task sets a key and then merges into it, and the merge is added to a total that lies before the `set`. | A write that can be combined never shares a step with one that keeps its order. |
+| A slow upload's first parts are given up before its last arrives, every time. | The set keeps them while their worker renews its lease. |
+| A backup is taken while a deployed type's write is waiting to run, and a restore drops waiting calls. | The piece notes each write's end, and makes the others again after a restore. |
+| The node that holds a batch is cut off, but its workers' calls are waiting for no group, so nobody tells them to leave. | A stuck call of the node's own sends its members on. |
+
+## Failure
+
+The limit is 10 attempts: with three workers in ten killed at random, 5 would abort one task in 400. A pause alone does not protect a task
+from one broken worker, since the platform restarts that under a new name while the healthy ones are busy for minutes. So after three failures a
+task waits for a worker that has finished one, for a number of leases that doubles. A lapsed lease is kept beside its task, and counts as a failure only
+as long as it stays lapsed. Only the first of its tasks is blamed.
+
+The set used to keep three sorted indexes, and sorted maps had been most of its time in a profile. Claims and wins now touch only hash tables, and one scan finds what has
+lapsed or is late, when something may be due.
 
 ## Waiting and duplicates
 
-A parked claim is never handed a task, since its worker may be dead, and each such grant would cost a lease. It is told to
+An idle worker is never handed a task, since it may be dead, and each such grant would cost a lease. It is told to
 claim again, and twice as many are woken every 50 ms until one does.
+
+Batches made duplicates dangerous. With 6,000 workers and 32 KiB on an overloaded machine, every task looked late, each duplicate that won had
+a whole batch sent again, and that made the rest later still: a round took 13.8 s at a load of 78. Three changes, measured together, brought it to 2.2 and 2.5 s at loads of 55 and 86. Nothing
+is late until first attempts have stopped arriving, for a time that grows with the open tasks. Duplicates, resent attempts and first attempts
+go in separate batches. And a second attempt at a task joins the first's batch with no writes, where it used to end that batch.
+
+The rest of this section was measured on 0.2.0.
 
 300 workers, three of them ten times slower, did six levels of tasks that sleep for 160 to 240 ms. Three runs each:
 
@@ -67,47 +92,16 @@ Duplicating sooner was tried with `bench/SlowWorkers.java`, three runs each afte
 The eager rule meets the ratio mostly by spoiling its denominator: a worker that runs a needless duplicate comes late to the next level,
 where somebody must then do two tasks. It gains 15% with slow workers and loses 45% without, so it was not kept.
 
-## What it costs
+## Tasks that stay with their data
 
-`bench/TaskRound.java` with 6,000 workers first gave 91 to 138 ms a round with a barrier, and 207 to 236 ms with tasks. The aim was
-the same time. A round of tasks has six calls for five, and three client trips for two, since the read follows the loop. Sockets are
-most of the cost on both sides, so the benchmark also runs a barrier round whose read is a trip of its own.
-
-Two things were changed, and measured only together:
-
-- Tasks that merely stood in the same queues as the rest passed 1.5 times the mean, and each duplicate costs a wake, a claim and a chain.
-  Lateness now also counts from the times of the last 32 or so tasks to finish.
-- The tasks' object had a third of the time that backups spent applying calls, mostly in sorted maps. Two of its five are now hash tables.
-
-Three runs each after one to warm up, at a load of about 40:
-
-| Round | Before, ms | After, ms | TCP segments for each worker, before and after | Extra attempts |
-|---|---|---|---|---|
-| Barrier | 121-159 | 115-165 | 5.5-5.9, 5.6-6.2 | |
-| Barrier, then the read | 144-183 | 143-218 | 7.8-8.3, 7.9-8.3 | |
-| Tasks | 249-269 | 146-207 | 8.5-9.0, 7.7-8.4 | 1.7-2.3%, then 0-2.1% |
-
-Two more such pairs, at loads of 80 to 240, showed no gain: tasks took 1.3 to 2.1 times a barrier round before, and 1.1 to 2.5 times
-after, with up to 14% and 10% extra attempts.
-
-What remains at best is the third trip. It could go if the read were chained behind `finish`, but `finish` may return another task, and then the
-read would be wasted, once for each task. The caller would also have to name the read before the loop. That was not built.
-Inserting records out of order, a tenth of a backup's time, is untouched too.
-
-The forest's default training, four runs each in turn, in seconds. The noise hides any difference but the first:
-
-| Workers | Barriers (78750be) | Tasks | Tasks, 1% slow |
-|---|---|---|---|
-| 6,000 | 18.7, 8.2, 9.0, 9.8 | 28.8, 12.5, 9.1, 9.9 | 25.3, 14.2, 7.2, 10.9 |
-| 6,000, with 1,000 at once | would deadlock | 15.2, 13.0, 6.4, 23.4 | 10.9, 12.0, 9.7, 20.9 |
-| 100 | 3.5, 4.1, 3.5, 5.2 | 4.0, 10.1, 3.6, 5.7 | 2.6, 6.3, 3.0, 7.8 |
+Over 100 levels, each of 32 workers touched 61 of 64 shards. Now a claim names the tasks that its loop did in the last set of that size. The client
+keeps that, so the cluster holds nothing between sets. With only a grace, an uneven first round would stay uneven whenever tasks are shorter than the
+grace, since the worker with two gets to its second before the idle one may. So a worker that has had no task takes another's last at once.
 
 ## What went wrong
 
 - Renewals first had the lease as their deadline, and a new one went out in each third of it. On a slow simulated disk they
   came faster than the node answered, and a task took 40 s. A worker now has one under way at most.
-- Killing workers and a node together stalled a level of the demo for the whole default lease of 10 s. A committed task cannot be
-  duplicated, as every failover would then mix attempts. The forest uses a lease of 2 s.
 - A named client replayed its reads by position, so the rerun of a worker read an earlier level's weights inside a later task.
   Calls made during the loop are now outside its program.
 - That first applied to all the client's threads, so another thread's changes were made again in a rerun. Now it applies to the loop's own thread,
@@ -115,23 +109,9 @@ The forest's default training, four runs each in turn, in seconds. The noise hid
 - A Python iterator cannot see that its loop threw. Behind a kept `enumerate`, a retry loop committed half a task, and after a `break` the lease was
   renewed for ever. A retry asks from the same frame and instruction as a normal step, so nothing tells them apart afterwards. Tracing
   the frame would, but slows the body and displaces debuggers. An explicit `finish()` would make every loop longer. So the iterator
-  reads its caller's bytecode, and works only if it was made in the expression of the `for` that drives it. 25 forms of loop were tried on Python 3.9, 3.11, 3.12 and 3.14.
-  The first version failed once 3.12 had specialized the loop, whose frame then points into an instruction's cache.
+  read its caller's bytecode, and worked only if it was made in the expression of the `for` that drives it. 25 forms of loop were tried on Python 3.9, 3.11, 3.12 and 3.14.
+  It still finished tasks early under `pool.map` and refused `tqdm.auto`, so it was replaced by `run` and `with task:` (e590659).
 - A commit that claimed nothing had the usual deadline of 30 s, so a worker that was frozen for longer in mid-commit failed on waking. It is now a wait.
 - Deleting a set freed its name, so a late worker did it all again. Keeping it as done would silently skip the tasks of somebody who meant
   to use the name again. Nothing tells those two apart, so both get an error.
 - The JDK closes a child's output when the child exits, so `muster tasks` got a varying part of what its background children printed. The output now goes through `cat`.
-
-Eight bugs were planted, and 300 seeds run on each. The simulator caught seven: a commit accepted for a done task (6 seeds), plans
-not compared (11), writes numbered in program order (22), records that compare values (25), leases that never lapse (6), a party
-that counts twice in an allreduce (92), and a barrier's image that loses arrivals (31). It missed a second commit during the first's
-writes, which only mixes values; `TaskSetTest` asserts that refusal.
-
-## On a quiet machine
-
-At 461e67b, `bench/TaskRound.java` gave 109 to 119 ms for a task round of 6,000 workers, 63 to 79 for a barrier with a separate read, and
-59 to 66 for a chain. So the third trip is not the whole gap, as it seemed on a busy machine: the workers' CPU is equal, and the time is
-probably in the one group that takes every commit and every finish. Next: profile that group's thread, and combine those calls.
-
-`demo --workers 6000` took 5.5, 5.7 and 7.5 s, against 4.8 at 78750be, and 8.3, 5.9 and 6.0 s with `--slow 60`. The medians are within
-1.3 times of each other, but the runs overlap and one pair is at 1.5.

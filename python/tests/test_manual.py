@@ -28,3 +28,7 @@ def test_the_tutorials_workers_agree_even_if_one_comes_late(run):
 
 def test_the_clients_page_runs(run):
     output_of(python("-c", examples("docs/python-client.md")))
+
+
+def test_the_page_on_tasks(run):
+    assert output_of(python("-c", examples("docs/tasks.md"))).strip() == "90"

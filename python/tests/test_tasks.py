@@ -102,7 +102,37 @@ def test_a_commit_outlasts_the_default_deadline(run, client):
     assert client.counter("c").get() == 2
 
 
-def test_a_task_may_write_more_than_one_chain_holds(client):
+def test_a_task_may_write_a_model_in_chunks(client):
+    def train(task):
+        for chunk in range(3):
+            task.map("model").set(str(chunk), bytes([chunk]) * (5 << 20))
+        task.queue("news").put("ready")
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(client.tasks("t", 1).run, train)
+        client.queue("news").take()
+        assert [client.map("model").get(str(chunk))[-1] for chunk in range(3)] == [0, 1, 2]
+
+
+def test_a_task_that_always_raises_aborts_its_set_with_its_error(client):
+    tasks = client.tasks("t", 3, max_attempts=2)
+    for _ in range(2):
+        with pytest.raises(ZeroDivisionError):
+            tasks.run(lambda task: 1 / (task.index - 1))
+    with pytest.raises(DidNotHappenError, match=r"ABORTED.*task 1 failed 2 times.*ZeroDivisionError"):
+        tasks.wait()
+
+
+def test_a_worker_begins_with_the_tasks_of_its_last_set(client, run):
+    with muster.Client(namespace=run) as other:
+        other.tasks("level-0", 3).run(muster.Task.leave)
+    order = []
+    for level in ("level-0", "level-1"):
+        client.tasks(level, 3).run(lambda task: order.append(task.index))
+    assert order == [1, 2, 1, 2, 0]
+
+
+def test_a_task_may_make_more_writes_than_a_group_applies_at_once(client):
     for task in client.tasks("t", 1):
         with task:
             for _ in range(1030):

@@ -389,7 +389,7 @@ final class Group implements GroupState {
 
     @Override
     public List<LooseEnd> looseEnds() {
-        return staging.looseEnds();
+        return gate.isClosed() ? List.of() : staging.looseEnds();
     }
 
     @Override

@@ -63,6 +63,7 @@ final class ObjectHost implements Invocation {
     private int callsInOne = 1;
     private boolean timerChanged;
     private long timerTime;
+    private boolean changedOutsideCalls;
 
     ObjectHost(Clocks clocks, Images images) {
         this.clocks = clocks;
@@ -160,6 +161,7 @@ final class ObjectHost implements Invocation {
         } else {
             in.room.remove(alarm);
             runTimer(target);
+            changedOutsideCalls = true;
         }
         applyTimer();
         in.objects.reweigh(key, target);
@@ -170,8 +172,16 @@ final class ObjectHost implements Invocation {
         enter(in, targetKey, target, to);
         parkedAs = NOT_PARKED;
         change.accept(this);
+        changedOutsideCalls = true;
         applyTimer();
         in.objects.reweigh(key, target);
+    }
+
+    /** Whether a timer has rung or {@link #change} has run since this was last asked. */
+    boolean takeChangedOutsideCalls() {
+        boolean was = changedOutsideCalls;
+        changedOutsideCalls = false;
+        return was;
     }
 
     LiveObject create(ObjectType type) {

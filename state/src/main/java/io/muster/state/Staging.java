@@ -51,6 +51,9 @@ public final class Staging {
     private final ObjectHost host;
     private final Dispatcher dispatcher;
 
+    /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
+    private boolean foundLooseEnds = true;
+
     Staging(Types types, Namespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
         this.types = types;
         this.namespaces = namespaces;
@@ -231,9 +234,12 @@ public final class Staging {
         }
     }
 
-    /** Both kinds belong to objects that have timers, so no others are looked at. */
+    /** Both kinds belong to objects that have timers, and arise only when one rings or is restored. */
     List<LooseEnd> looseEnds() {
         List<LooseEnd> found = new ArrayList<>();
+        if (!host.takeChangedOutsideCalls() && !foundLooseEnds) {
+            return found;
+        }
         for (Namespace space : namespaces.all()) {
             for (Waits waits : space.sealed ? List.<Waits>of() : space.room.byObject()) {
                 if (waits.object.live instanceof TaskSet set) {
@@ -251,6 +257,7 @@ public final class Staging {
                 }
             }
         }
+        foundLooseEnds = !found.isEmpty();
         return found;
     }
 

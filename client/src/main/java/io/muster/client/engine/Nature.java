@@ -40,6 +40,8 @@ enum Nature {
             case "value await", "latch await", "barrier await-round", "allreduce total", "tasks await" -> WATCH;
             case "barrier await" -> namesParty(in) ? NAMED_ARRIVAL : ARRIVAL;
             case "allreduce reduce", "allreduce allgather", "allreduce broadcast" -> NAMED_ARRIVAL;
+            case "tasks claim" -> WATCH;
+            case "tasks stage", "tasks finish" -> NAMED_ARRIVAL;
             case "queue take" -> TAKE;
             case "semaphore acquire" -> ACQUIRE;
             case "semaphore renew" -> RENEW;

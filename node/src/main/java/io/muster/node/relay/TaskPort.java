@@ -109,9 +109,7 @@ final class TaskPort implements DeskPort {
     @Override
     public void call(ByteWriter call, Runnable stuck, Consumer<byte[]> result) {
         due.add(() -> {
-            Share share = call.size() >= relay.budget.bulkCallBytes
-                    ? Share.BULK
-                    : call.size() < PendingCall.SMALL_BYTES ? Share.RESERVE : Share.COMMON;
+            Share share = call.size() >= relay.budget.bulkCallBytes ? Share.BULK : Share.COMMON;
             relay.openTrusted(new Answer(stuck, result), Role.NODE).make(share, call);
         });
     }

@@ -17,6 +17,9 @@ final class Piles {
     /** A part of an attempt has its own range of turns. */
     private static final int TURN_BITS = 24;
 
+    /** Mostly for the calls that it becomes. */
+    private static final int BYTES_PER_PILE = 768;
+
     private final Map<Place, Pile> piles = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
 
@@ -41,8 +44,13 @@ final class Piles {
     void add(List<TaskWrite> writes) {
         long gained = 0;
         for (TaskWrite write : writes) {
-            gained += piles.computeIfAbsent(new Place(write.step(), write.slot()), _ -> new Pile())
-                    .add(write);
+            Place place = new Place(write.step(), write.slot());
+            Pile pile = piles.get(place);
+            if (pile == null) {
+                pile = piles.computeIfAbsent(place, _ -> new Pile());
+                gained += BYTES_PER_PILE;
+            }
+            gained += pile.add(write);
         }
         bytes.addAndGet(gained);
         nodeBytes.addAndGet(gained);
