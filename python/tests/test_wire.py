@@ -65,11 +65,7 @@ def call_frame(case):
     client = primitives.text(case.get("client", ""))
     identity = {"unrecorded": "none", "generated": "generated", "positional": "program order"}
     request = Request("change", Options(None, None, step, case.get("sequence")))
-    if "operations" in case:
-        request.links = tuple(Request("change", Options(), operation(link)) for link in case["operations"])
-        request.numbering = client, [(case["sequence"] + place, case["floor"]) for place in range(len(request.links))]
-    else:
-        request.operation = operation(case)
+    request.operation = operation(case)
     call = Call(identity.get(case["kind"], "explicit"), request)
     call.request_id, call.retry = case["request_id"], case["retry"]
     if case["wait_limit"] >= 0:
@@ -88,7 +84,12 @@ def test_call_vectors(case):
 
 
 def test_chain_vector():
-    assert call_frame(VECTORS["chain"]).hex() == VECTORS["chain"]["hex"]
+    case, calls = VECTORS["chain"], []
+    for place, link in enumerate(case["operations"]):
+        identity = frames.numbered(primitives.text(case["client"]), case["sequence"] + place, case["floor"])
+        header = frames.header(frames.NAMED | frames.RETRY, case["namespace"], case["wait_limit"], identity)
+        calls.append((header, operation(link), False))
+    assert b"".join(frames.chain(case["request_id"], calls)).hex() == case["hex"]
 
 
 def test_clients_given_one_node_spread_evenly_over_those_that_it_lists():
