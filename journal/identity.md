@@ -127,7 +127,8 @@ So a refusal now destroys nothing, and `Rejoin` is the only way to start over.
 | Let a folder that all its partners accept keep its trust | It would save a refill of a few milliseconds, and needs a second kind of history and a durable promise from each partner. |
 | **The directory's voters and those of each group vote directly, and the node then announces its first epoch** | Chosen. The count is the one by which `Recovery` would refill each replica, so a start-over is granted only when it can finish. |
 
-Only the chosen one was built; the others fell on paper.
+Only the chosen one was built; the others fell on paper. `RandomLeftBehindTest` is our form of that trial, and also requires that the true
+folder is the one to go on. At 442e9e6 it failed 168 of 200 runs, 82 of them by never becoming healthy. It now fails none.
 
 - **Two nodes must not start over on each other's word.** A node that votes discards the votes that it has gathered for itself.
 - **Of two live processes, the lower `Rank` stops.** Both compare the same pair, where `Rivalry` had each guess how patient to be.
@@ -165,6 +166,7 @@ to 1.5 s more after a power cut.
 | A child stopped at one death | A backup that had missed the split waited for every voter. Its disk was proven before the split, so it has promised nothing, and now needs only a source to copy from. |
 | `trust-disk` was refused when needed | `status` looked only at the newest voters, and recovery also waits for one whose removal is not committed. `status` now goes by whom the replicas wait for. |
 | A client knew only a founder that was drained | A removed node stays 5 s and redirects. It cannot stay for good, as scripts wait for its exit. |
+| The same, with the node lingering | A client that knew no other node ignored the request to move on. Both clients now connect to the same node again, for its list. |
 | Two nodes swapped addresses and never met | Seen once `--join` could go stale in the simulator. A moved node now knocks at its own old address. |
 | A stray copy ran on unnoticed | It reached only the true process of its own node. That one now tells its peers. |
 | Half of four voters lost, and `status` said "electing" | Seen once the simulator followed the advice. It now names the way out. |
