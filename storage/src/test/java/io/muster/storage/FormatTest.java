@@ -27,7 +27,7 @@ class FormatTest {
         LittleEndian.putInt(segment, Framing.PREAMBLE_VERSION_AT, 4);
         LittleEndian.putInt(
                 segment, Framing.PREAMBLE_CHECKSUM_AT, Framing.checksum(segment, 0, Framing.PREAMBLE_CHECKSUM_AT));
-        machine.disk.restore(copy);
+        machine.disk.restoreImage(copy);
 
         assertThatThrownBy(machine::start)
                 .isInstanceOf(UncheckedIOException.class)
@@ -74,7 +74,7 @@ class FormatTest {
         var copy = machine.disk.copy();
         copy.files().put(FileNames.segment(4), segment);
         copy.files().put(FileNames.IDENTITY, identity);
-        machine.disk.restore(copy);
+        machine.disk.restoreImage(copy);
 
         Store.Contents contents = machine.start();
         assertThat(contents.damaged()).isTrue();
