@@ -65,6 +65,9 @@ final class PendingCall {
     boolean partFailed;
     boolean chained;
 
+    /** Of the call that the chain is at. */
+    boolean runsBesideNext;
+
     /** The cohort that its total is held for. */
     @Nullable
     Cohort heldFor;
@@ -142,7 +145,7 @@ final class PendingCall {
         partIndex = index;
         heldFor = chain.heldFor;
         chainTag = chain.tag;
-        chainHoldsMuch = chain.end - chain.offset - chain.length >= SMALL_BYTES && !chain.runsBesideNext();
+        chainHoldsMuch = chain.end - chain.offset - chain.length >= SMALL_BYTES && !chain.runsBesideNext;
     }
 
     void becomeMember(OpenCall of, int lengthWithoutArguments) {
@@ -240,16 +243,14 @@ final class PendingCall {
         return (LittleEndian.getInt(bytes, offset + length) & Frames.BESIDE_NEXT) != 0;
     }
 
-    boolean runsBesideNext() {
-        return chained && (LittleEndian.getInt(bytes, offset - Integer.BYTES) & Frames.BESIDE_NEXT) != 0;
-    }
-
     /** Moves to the first call, or the next one of a chain. */
     void advance(ByteReader in) {
         wrapRest(in);
         form = Form.WHOLE;
         resent = false;
-        length = chained ? in.i32() & ~Frames.BESIDE_NEXT : in.remaining();
+        int head = chained ? in.i32() : in.remaining();
+        runsBesideNext = (head & Frames.BESIDE_NEXT) != 0;
+        length = head & ~Frames.BESIDE_NEXT;
         offset = in.skip(length);
     }
 

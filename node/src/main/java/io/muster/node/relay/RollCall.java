@@ -97,7 +97,7 @@ final class RollCall {
     private boolean leadsToArrival(PendingCall chain) {
         chain.wrapRest(rest);
         try {
-            for (boolean beside = chain.runsBesideNext(); beside; ) {
+            for (boolean beside = chain.runsBesideNext; beside; ) {
                 int length = rest.i32();
                 rest.skip(length & ~Frames.BESIDE_NEXT);
                 beside = (length & Frames.BESIDE_NEXT) != 0;
