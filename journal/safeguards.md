@@ -22,3 +22,9 @@ A worker that 0.1.0 left half done replayed, made new writes, and was then refus
 need a mark on replayed results, for one upgrade's sake. Instead a group that has old records of a name refuses that name's program. A
 rerun's first call goes where its first run's did, so it is refused before any write. Old logs replay by the old rule, and old results
 can still be fetched by number.
+
+## Memory outside the heap
+
+The JVM's default cap on direct buffers equals the heap, which together is 120% of a pod. With TLS, two processors and a heap of 2.4 GB,
+they peaked at 13 MB under 1,500 workers with 64 KiB each, and at 37 MB under 48 with 8 MB each. The manifest's cap of 896 MiB is what
+the pod has to spare, so it is met only where the kernel would soon kill the node without a word.

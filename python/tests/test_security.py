@@ -1,11 +1,13 @@
 import asyncio
+import contextlib
 import importlib.util
 import pickle
 import socket
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from conftest import command, fails_with, output_of, python, running_cluster
+from conftest import command, eventually, fails_with, output_of, python, running_cluster
 
 import muster
 
@@ -148,3 +150,29 @@ def test_a_run_token_comes_before_the_token_of_a_folder_in_the_environment(secur
             assert confined.counter("beside").add() == 1
         assert command("call", "--cluster", secured.nodes[0], "counter", "beside", "add", 1).strip() == "2"
         assert driver.counter("beside").get() == 0
+
+
+def test_a_wait_ends_when_its_token_is_withdrawn(secured, worker, monkeypatch):
+    monkeypatch.setattr("muster._engine.home._LOCKED_OUT_AFTER", 0.5)
+    tokens, token = secured.folder / "credentials" / "node" / "worker.tokens", "short-lived" * 2
+    before = tokens.read_text()
+    tokens.write_text(f"{before}{token}\n")
+
+    def is_accepted_everywhere():
+        with contextlib.suppress(muster.DidNotHappenError):
+            for node in secured.nodes:
+                with muster.Client(node, credentials=worker, token=token, nodes="only-given") as client:
+                    client.ready()
+            return True
+
+    eventually(is_accepted_everywhere)
+    with (
+        ThreadPoolExecutor(1) as pool,
+        muster.Client(secured.nodes, credentials=worker) as driver,
+        muster.Client(secured.nodes, credentials=worker, token=token) as doomed,
+    ):
+        wait = pool.submit(doomed.barrier("locked-out", 2).wait)
+        eventually(lambda: driver.barrier("locked-out", 2).status()["waiting"] == 1)
+        tokens.write_text(before)
+        with pytest.raises(muster.OutcomeUnknownError, match="no longer let this client in"):
+            wait.result(60)

@@ -49,7 +49,8 @@ final class Namespace {
     }
 
     long bytes() {
-        return isEmpty() ? 0 : OVERHEAD_BYTES + objects.bytes() + clients.bytes() + room.bytes();
+        long history = roundTimes == null ? 0 : roundTimes.bytes();
+        return isEmpty() ? 0 : OVERHEAD_BYTES + history + objects.bytes() + clients.bytes() + room.bytes();
     }
 
     /** The group time of its next alarm or review. Time stands still in a sealed namespace. */

@@ -18,6 +18,9 @@ final class RoundTimes {
     private static final int SECONDS_KEPT = 120;
     private static final int OBJECTS_KEPT = 256;
     private static final int NAMESPACES_REPORTED = 100;
+    private static final long BYTES = 300;
+    private static final long BYTES_PER_SECOND = 72;
+    private static final long BYTES_PER_OBJECT = 64;
 
     private final long namespace;
     private final Deque<Second> history = new ArrayDeque<>(1);
@@ -56,6 +59,10 @@ final class RoundTimes {
         if (history.size() > SECONDS_KEPT) {
             history.removeFirst();
         }
+    }
+
+    long bytes() {
+        return BYTES + BYTES_PER_SECOND * history.size() + BYTES_PER_OBJECT * lastEndByObject.size();
     }
 
     /** The rounds that have ended since this was last called. */

@@ -91,9 +91,10 @@ final class Browser implements AutoCloseable {
     /** Waits until the element's text holds the pattern, and returns that text. */
     String await(String selector, String pattern) throws IOException, InterruptedException {
         long end = System.nanoTime() + PATIENCE.toNanos();
-        String text;
-        while (!(text = text(selector)).matches(".*(" + pattern + ").*") && System.nanoTime() < end) {
+        String text = text(selector);
+        while (!text.matches(".*(" + pattern + ").*") && System.nanoTime() < end) {
             Thread.sleep(POLL);
+            text = text(selector);
         }
         assertThat(text).containsPattern(pattern);
         return text;

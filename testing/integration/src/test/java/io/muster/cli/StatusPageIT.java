@@ -61,6 +61,8 @@ class StatusPageIT {
         night.awaitAsync("barrier", MARKUP, "await", 12, 0, 0);
         night.awaitAsync("allreduce", "gradient", "total", 0);
         night.awaitAsync("value", "splits", "await");
+        night.call("tasks", "shards", "claim", 3, 1, false, 0, "ada", 600_000, 2, false);
+        night.call("tasks", "shards", "fail", 1, 0, "no such file: /" + "long-path".repeat(10));
         browser = new Browser(scratch.resolve("browser"), "--ignore-certificate-errors-spki-list=" + nodesKeyHash());
     }
 
