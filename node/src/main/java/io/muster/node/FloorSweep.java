@@ -7,6 +7,7 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.Floors;
+import io.muster.state.ResultHolder;
 import java.util.List;
 
 /** While this node is more than half full, has its groups free the results from before their clients' checkpoints. */
@@ -39,7 +40,7 @@ final class FloorSweep {
     }
 
     /** A call that fails is made again by a later search. */
-    private void ask(int start, Floors.Holder holder) {
+    private void ask(int start, ResultHolder holder) {
         underWay++;
         String slot = Integer.toString(holder.slotOfCheckpoint());
         List<?> client = List.of(holder.generation(), holder.name());

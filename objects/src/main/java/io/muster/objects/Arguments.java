@@ -1,10 +1,12 @@
 package io.muster.objects;
 
+import io.muster.objects.vectors.Merge;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
 import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,21 +14,6 @@ import org.jspecify.annotations.Nullable;
  * message that names it, so read them all and call {@link #end} before changing anything.
  */
 public final class Arguments {
-    private static final List<String> KIND_BY_TAG = List.of(
-            "null",
-            "a boolean",
-            "a boolean",
-            "an integer",
-            "a double",
-            "text",
-            "bytes",
-            "a vector of longs",
-            "a vector of doubles",
-            "a sparse vector of longs",
-            "a sparse vector of doubles",
-            "a list",
-            "a map",
-            "an array");
 
     private final String method;
     private final ByteReader in;
@@ -106,7 +93,7 @@ public final class Arguments {
     /** Refuses surplus arguments. */
     public void end() {
         if (in.hasMore()) {
-            throw bad("too many arguments: did not expect " + kindOf(in.peek()));
+            throw bad("too many arguments: did not expect " + ValueKinds.nameOf(in.peek()));
         }
     }
 
@@ -119,7 +106,7 @@ public final class Arguments {
         return switch (peek("PARTY")) {
             case Values.TEXT -> text("PARTY");
             case Values.LONG -> integer("PARTY", 0, Long.MAX_VALUE);
-            default -> throw bad("PARTY must be text or an integer, not " + kindOf(in.peek()));
+            default -> throw bad("PARTY must be text or an integer, not " + ValueKinds.nameOf(in.peek()));
         };
     }
 
@@ -138,14 +125,31 @@ public final class Arguments {
     /** The reader, placed after the tag of the next argument. */
     public ByteReader expect(String name, int tag) {
         if (peek(name) != tag) {
-            throw bad(name + " must be " + kindOf(tag) + ", not " + kindOf(in.peek()));
+            throw bad(name + " must be " + ValueKinds.nameOf(tag) + ", not " + ValueKinds.nameOf(in.peek()));
         }
         in.u8();
         return in;
     }
 
-    public static String kindOf(int tag) {
-        return tag < KIND_BY_TAG.size() ? KIND_BY_TAG.get(tag) : "a value with the unknown tag " + tag;
+    /** Reads the optional OP argument. */
+    public Merge merge() {
+        if (!hasMore()) {
+            return Merge.SUM;
+        }
+        String name = text("OP");
+        return switch (name) {
+            case "sum" -> Merge.SUM;
+            case "min" -> Merge.MIN;
+            case "max" -> Merge.MAX;
+            default -> throw bad("OP must be sum, min or max, not '" + name + "'");
+        };
+    }
+
+    /** Refuses values for which the merge has no meaning. */
+    public void checkFits(Merge merge, Layout layout) {
+        if (merge == Merge.SUM && layout.type() == ElementType.BOOL) {
+            throw bad("an array of bool has no sum: use max for 'or', min for 'and', or integers to count");
+        }
     }
 
     private int peek(String name) {

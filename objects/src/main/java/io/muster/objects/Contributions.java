@@ -66,13 +66,13 @@ final class Contributions implements Partial, Contribution {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
         long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
-        Merge merge = Merge.read(arguments);
+        Merge merge = arguments.merge();
         ByteReader vector = arguments.at("VECTOR");
         int start = vector.position();
         Operand operand = Operand.read(vector);
         int fingerprint = Contribution.fingerprintOf(vector, start);
         arguments.end();
-        merge.checkFits(operand.layout(), arguments);
+        arguments.checkFits(merge, operand.layout());
         Target target = new Target(round, parties, merge, operand.layout(), waits);
         return new Contributions(target, new int[] {party, fingerprint}, new Total(merge, operand));
     }

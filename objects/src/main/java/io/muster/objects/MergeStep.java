@@ -136,7 +136,7 @@ final class MergeStep {
     private void checkLayout(Object held) {
         Layout layout = Stored.layoutOf(held);
         if (!total.layout().equals(layout)) {
-            String kind = layout == null ? Arguments.kindOf(Stored.tagOf(held)) : layout.toString();
+            String kind = layout == null ? ValueKinds.nameOf(Stored.tagOf(held)) : layout.toString();
             throw new Refusal(
                     Status.BAD_ARGUMENT,
                     "cannot merge " + total.layout() + " into key '" + key + "', which holds " + kind);

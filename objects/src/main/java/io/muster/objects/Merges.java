@@ -95,9 +95,9 @@ final class Merges implements Partial {
     static Merges readOne(Arguments arguments) {
         Key key = arguments.key("KEY");
         Operand operand = Operand.read(arguments.at("VALUE"));
-        Merge merge = Merge.read(arguments);
+        Merge merge = arguments.merge();
         arguments.end();
-        merge.checkFits(operand.layout(), arguments);
+        arguments.checkFits(merge, operand.layout());
         return new Merges(merge, false, List.of(new Part(key, new Total(merge, operand))), 1);
     }
 
@@ -124,11 +124,11 @@ final class Merges implements Partial {
         if (denseBytes > MAX_DENSE_BYTES) {
             throw new Refusal(Status.TOO_LARGE, "one merge-all may hold vectors of 256 MiB at most, counted as dense");
         }
-        Merge merge = Merge.read(arguments);
+        Merge merge = arguments.merge();
         arguments.end();
         List<Part> encoded = new EncodedParts(merge, in.array(), starts, count);
         List<Part> parts = count > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
-        parts.forEach(part -> merge.checkFits(part.total.layout(), arguments));
+        parts.forEach(part -> arguments.checkFits(merge, part.total.layout()));
         return new Merges(merge, true, parts, 1);
     }
 

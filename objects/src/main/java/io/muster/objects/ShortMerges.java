@@ -72,7 +72,7 @@ final class ShortMerges implements Partial {
         }
         int end = in.position();
         Arguments options = new Arguments("", in);
-        Merge merge = Merge.read(options);
+        Merge merge = options.merge();
         options.end();
         KeyOrder.sort(in.array(), starts, count);
         ByteWriter out = new ByteWriter(end - entry.position() + count + 16);

@@ -20,7 +20,9 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
         return first.key != second.key ? Long.compare(first.key, second.key) : Arrays.compare(first.name, second.name);
     };
 
-    private static final byte[] CHECKPOINT_TYPE = Types.CHECKPOINT_TYPE.getBytes(UTF_8);
+    static final String CHECKPOINT_TYPE = "checkpoint";
+
+    private static final byte[] CHECKPOINT_TYPE_BYTES = CHECKPOINT_TYPE.getBytes(UTF_8);
     private static final int KIND_BITS = 3;
     private static final int OVERHEAD_BYTES = 180;
     private static final int BYTES_PER_RECORD = 48;
@@ -172,7 +174,7 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     }
 
     private static boolean isCheckpoint(CallView call) {
-        return call.isChange() && call.type().is(CHECKPOINT_TYPE);
+        return call.isChange() && call.type().is(CHECKPOINT_TYPE_BYTES);
     }
 
     /** Whether a run has made a change in place of the checkpoint that gives this floor, or after it. */

@@ -1,10 +1,7 @@
 package io.muster.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.muster.objects.Checkpoint;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -26,7 +23,6 @@ public final class Floors {
     /** Another, given those and a floor. */
     public static final String RAISE_METHOD = "$raise-floor";
 
-    private static final byte[] CHECKPOINT_PREFIX = "$checkpoint/".getBytes(UTF_8);
     private static final int WORTH_FREEING_BYTES = 4 << 10;
     private static final int HOLDERS_PER_SEARCH = 128;
 
@@ -41,15 +37,6 @@ public final class Floors {
     private long nextGeneration;
     private long nextKey;
 
-    /** A named client that holds many records or long results. */
-    @SuppressWarnings("ArrayRecordComponent")
-    public record Holder(long generation, byte[] name, long floor) {
-        public int slotOfCheckpoint() {
-            byte[] object = checkpointOf(name);
-            return Slots.ofKey(Slots.keyOfName(object, 0, object.length));
-        }
-    }
-
     Floors(Namespaces namespaces) {
         this.namespaces = namespaces;
     }
@@ -63,8 +50,8 @@ public final class Floors {
     }
 
     /** As {@link GroupState#nextHolders}. */
-    List<Holder> nextHolders() {
-        List<Holder> holders = new ArrayList<>();
+    List<ResultHolder> nextHolders() {
+        List<ResultHolder> holders = new ArrayList<>();
         List<Client> clients = new ArrayList<>();
         long work = 0;
         for (Namespace space : namespaces.all().stream()
@@ -84,7 +71,7 @@ public final class Floors {
                     if (client.isPositional()
                             && client.recordCount() > 0
                             && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
-                        holders.add(new Holder(space.generation, client.name, client.floor()));
+                        holders.add(new ResultHolder(space.generation, client.name, client.floor()));
                     }
                 }
             }
@@ -111,7 +98,7 @@ public final class Floors {
 
     private long savedFloor(long generation, byte[] client) {
         Namespace space = namespaces.find(generation);
-        byte[] name = checkpointOf(client);
+        byte[] name = ResultHolder.checkpointOf(client);
         StoredObject found =
                 space == null ? null : space.objects.find(Slots.keyOfName(name, 0, name.length), name, 0, name.length);
         // A number below the limit was saved by a client of version 1, and is no floor of positional calls.
@@ -131,9 +118,5 @@ public final class Floors {
         }
         clients.heardOfCheckpoint(client, floor);
         return true;
-    }
-
-    private static byte[] checkpointOf(byte[] client) {
-        return new ByteWriter().raw(CHECKPOINT_PREFIX).raw(client).toArray();
     }
 }

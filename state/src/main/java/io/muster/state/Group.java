@@ -255,7 +255,7 @@ final class Group implements GroupState {
             return;
         }
         if (isStampedFarAhead(call)) {
-            envelope.answer(Status.EXPIRED.result(KnownCalls.describe(call) + " is stamped over a day ahead"), replies);
+            envelope.answer(Status.EXPIRED.result(Refusals.describe(call) + " is stamped over a day ahead"), replies);
             return;
         }
         if (host.hasSpentLegacyBudget()) {
@@ -383,7 +383,7 @@ final class Group implements GroupState {
     }
 
     @Override
-    public List<Floors.Holder> nextHolders() {
+    public List<ResultHolder> nextHolders() {
         return floors.nextHolders();
     }
 
@@ -423,10 +423,10 @@ final class Group implements GroupState {
 
     @Override
     public Image freeze() {
-        return namespaces.images.open(start, end, namespaces, out -> {
+        return namespaces.images.open(number -> new OpenImage(number, start, end, namespaces, out -> {
             types.deployments.write(out);
             gate.write(out);
-        });
+        }));
     }
 
     @Override

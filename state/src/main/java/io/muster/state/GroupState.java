@@ -92,7 +92,7 @@ public interface GroupState {
     List<List<?>> checkLeases(boolean renewAll);
 
     /** Some of the named clients that hold much, and others at the next call. It changes nothing that is replicated. */
-    List<Floors.Holder> nextHolders();
+    List<ResultHolder> nextHolders();
 
     /** For the primary: the batches of tasks that need its help. It changes nothing. */
     List<LooseEnd> looseEnds();

@@ -2,21 +2,29 @@ package io.muster.state;
 
 import static io.muster.protocol.Invariants.invariant;
 
-import io.muster.protocol.ByteWriter;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers a group's images, and saves an item for the open one just before the item first changes. */
 final class Images {
     private int latest;
-    private @Nullable OpenImage open;
+    private @Nullable Open open;
     /** Null until somebody wants them. */
     private @Nullable ChangeCounts changes;
 
-    OpenImage open(int start, int end, Namespaces namespaces, Consumer<ByteWriter> firstEntries) {
+    /** What the open image must hear of. */
+    interface Open {
+        void beforeChange(long namespace, Item item);
+
+        /** So many bytes have left the state, and may have yet to be written. */
+        void onRemoved(long bytes);
+    }
+
+    <T extends Open> T open(IntFunction<T> withNumber) {
         invariant(open == null, "one image is open at a time");
-        open = new OpenImage(++latest, start, end, namespaces, firstEntries);
-        return open;
+        T opened = withNumber.apply(++latest);
+        open = opened;
+        return opened;
     }
 
     void closed() {

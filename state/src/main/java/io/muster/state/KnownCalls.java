@@ -91,16 +91,17 @@ final class KnownCalls {
     private byte @Nullable [] refusal(@Nullable Client client, Envelope envelope) {
         CallView call = envelope.call();
         if (client != null && client.hasPassed(call)) {
-            return client.hasFloorOnlyFrom(call) ? Results.NULL : belowFloor(call, client);
+            return client.hasFloorOnlyFrom(call) ? Results.NULL : Refusals.belowFloor(call, client);
         }
         if (call.kind() == CallHeader.GENERATED
                 && call.stamp() < namespaces.clocks.horizon
                 && (client == null || !client.findRecord(envelope.sequence(), record))) {
-            return Status.EXPIRED.result(describe(call) + " is too old to tell whether it ran");
+            return Status.EXPIRED.result(Refusals.describe(call) + " is too old to tell whether it ran");
         }
         if (client != null && client.wentPast(call.floor())) {
-            return Status.EXPIRED.result(describe(call) + " follows a checkpoint that another run went past without "
-                    + "saving it: every run must save its checkpoints at the same places");
+            return Status.EXPIRED.result(
+                    Refusals.describe(call) + " follows a checkpoint that another run went past without "
+                            + "saving it: every run must save its checkpoints at the same places");
         }
         Clients others = clientsOfOtherKinds(call);
         if (others != null && outlivedUpgrade(others, call)) {
@@ -120,28 +121,13 @@ final class KnownCalls {
         return space == null ? null : space.clients;
     }
 
-    static byte[] belowFloor(CallView call, Client client) {
-        Status status = client.isGenerated() ? Status.EXPIRED : Status.SUPERSEDED;
-        return status.result(describe(call) + " is below its floor of " + client.floor());
-    }
-
-    static String describe(CallView call) {
-        return switch (call.kind()) {
-            case CallHeader.STEP -> "step '" + call.step() + "' of client '" + call.client() + "'";
-            case CallHeader.POSITIONAL ->
-                (call.position().isChange() ? "change " + call.position().count() : "a read") + " of '" + call.name()
-                        + "' by client '" + call.client() + "'";
-            case CallHeader.GENERATED -> "this client's call " + call.sequence();
-            default -> "call " + call.sequence() + " of client '" + call.client() + "'";
-        };
-    }
-
     /** Answers with the record that was just found, or leaves the copy's address with the wait. */
     private void answerCopy(Client client, Envelope copy, Replies replies) {
         boolean parked = record.form == CallRecord.PARKED;
         Waiter waiter = parked ? findWaiter(copy, record.value) : null;
         if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
-            copy.answer(Status.CONFLICT.result(describe(copy.call()) + " was already a different call"), replies);
+            copy.answer(
+                    Status.CONFLICT.result(Refusals.describe(copy.call()) + " was already a different call"), replies);
         } else if (waiter != null) {
             waiter.attach(copy.origin(), copy.tag(), replies);
         } else {

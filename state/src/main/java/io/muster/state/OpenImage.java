@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * once: by the walk, or earlier if it is about to change. The digest is the sum of the items' own, so their order does
  * not matter.
  */
-final class OpenImage implements GroupState.Image {
+final class OpenImage implements GroupState.Image, Images.Open, SavedItem.ResultWriter {
     /** Bounds a chunk's time when most items are passed over. */
     private static final int MAX_STEPS_PER_CHUNK = 2048;
 
@@ -70,7 +70,8 @@ final class OpenImage implements GroupState.Image {
         }
     }
 
-    void beforeChange(long namespace, Item item) {
+    @Override
+    public void beforeChange(long namespace, Item item) {
         if (item.equals(unchanged)) {
             unchanged = null;
         }
@@ -92,8 +93,8 @@ final class OpenImage implements GroupState.Image {
         }
     }
 
-    /** So many bytes have left the state, and may have yet to be written. */
-    void onRemoved(long bytes) {
+    @Override
+    public void onRemoved(long bytes) {
         guessedBytes += bytes;
     }
 
@@ -107,8 +108,8 @@ final class OpenImage implements GroupState.Image {
         return unchanged == null ? kept : kept - saved.element().keptBytes();
     }
 
-    /** Writes a result's bytes the first time, and after that where to find them. */
-    void writeResult(ByteWriter to, SharedResult result) {
+    @Override
+    public void writeResult(ByteWriter to, SharedResult result) {
         if (result.writtenIn == number) {
             to.varint(result.position + 1L);
         } else {

@@ -12,6 +12,9 @@ import java.util.Objects;
 
 /** Adds an {@link Unpacker}'s pieces to a group. Loading them all again, after an interruption, gives the same data. */
 record PieceLoader(int start, int end, Types types, Namespaces namespaces, ObjectHost host) {
+    /** The form of a record whose result an earlier piece has taken to the same slot. */
+    static final int SENT_BEFORE = CallRecord.PARKED + 1;
+
     /** Whether the group holds nothing that a restore could collide with. */
     boolean isEmpty() {
         long ownObjects = start == Slots.DIRECTORY ? 1 : 0;
@@ -151,7 +154,7 @@ record PieceLoader(int start, int end, Types types, Namespaces namespaces, Objec
             record.fingerprint = in.i64();
             record.slot = Math.max(slot, start);
             int form = in.u8();
-            if (form == Unpacker.SENT_BEFORE) {
+            if (form == SENT_BEFORE) {
                 SharedResult result = clients.results.onlyOneWith(in.i64());
                 ImageFormat.require(result != null, "a record's result has not been loaded");
                 record.set(CallRecord.SHARED, clients.results.hold(Objects.requireNonNull(result)));

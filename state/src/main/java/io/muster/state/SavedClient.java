@@ -35,11 +35,11 @@ final class SavedClient implements SavedItem {
     }
 
     @Override
-    public boolean writeNext(ByteWriter out, OpenImage image) {
+    public boolean writeNext(ByteWriter out, ResultWriter writer) {
         if (started) {
             record.readFrom(cells, at);
             at += CallRecord.CELLS;
-            writeRecord(out, image);
+            writeRecord(out, writer);
         } else {
             started = true;
             out.raw(head);
@@ -58,7 +58,7 @@ final class SavedClient implements SavedItem {
         return digest;
     }
 
-    private void writeRecord(ByteWriter out, OpenImage image) {
+    private void writeRecord(ByteWriter out, ResultWriter writer) {
         int from = out.size();
         out.u8(ImageFormat.RECORD).varint(record.sequence).i64(record.fingerprint);
         out.varint(record.slot).u8(record.form);
@@ -70,7 +70,7 @@ final class SavedClient implements SavedItem {
             SharedResult result = results.remove();
             // By content, because its position depends on the order in which the image was written.
             hash = Hashes.chain(hash, result.hash);
-            image.writeResult(out, result);
+            writer.writeResult(out, result);
         }
         digest += Hashes.chain(headHash, hash); // A sum, since replicas may hold the records in different orders.
     }

@@ -4,8 +4,13 @@ import io.muster.protocol.ByteWriter;
 
 /** An object or client as it was when an image was opened, waiting to be written. */
 interface SavedItem {
+    /** Writes a result's bytes the first time, and after that where to find them. */
+    interface ResultWriter {
+        void writeResult(ByteWriter out, SharedResult result);
+    }
+
     /** Writes one or a few entries, and returns whether more follow. */
-    boolean writeNext(ByteWriter out, OpenImage image);
+    boolean writeNext(ByteWriter out, ResultWriter writer);
 
     /** Once all is written: a hash of the item's replicated state and of nothing else. */
     long digest();

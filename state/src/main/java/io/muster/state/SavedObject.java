@@ -34,7 +34,7 @@ final class SavedObject implements SavedItem {
     }
 
     @Override
-    public boolean writeNext(ByteWriter out, OpenImage image) {
+    public boolean writeNext(ByteWriter out, ResultWriter writer) {
         int from = out.size();
         if (!started) {
             started = true;

@@ -60,10 +60,10 @@ final class SharedNumbers {
         CallView call = envelope.call();
         Client old = oldClient(clients, call);
         if (old != null && oldNumber(call) < old.floor()) {
-            return KnownCalls.belowFloor(call, old);
+            return Refusals.belowFloor(call, old);
         }
         if (old != null && call.kind() == CallHeader.POSITIONAL && mayHaveRun(old, envelope, scratch)) {
-            return Status.EXPIRED.result(KnownCalls.describe(call) + " may have been made under another number before "
+            return Status.EXPIRED.result(Refusals.describe(call) + " may have been made under another number before "
                     + "the cluster was upgraded: start the work again in a new namespace");
         }
         Client program = call.kind() == CallHeader.NAMED ? clients.find(CallHeader.POSITIONAL, call) : null;
@@ -71,10 +71,10 @@ final class SharedNumbers {
             return null;
         }
         if (call.sequence() < program.floor()) {
-            return KnownCalls.belowFloor(call, program);
+            return Refusals.belowFloor(call, program);
         }
         return call.sequence() <= program.stamp && hasChange(program, call, program.floor(), scratch)
-                ? Status.EXPIRED.result(KnownCalls.describe(call) + " has a number that the client's program has used")
+                ? Status.EXPIRED.result(Refusals.describe(call) + " has a number that the client's program has used")
                 : null;
     }
 

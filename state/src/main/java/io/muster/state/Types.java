@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Types {
     private static final int MAX_REMEMBERED_METHODS = 64;
     private static final String DELETE = "delete";
-    static final String CHECKPOINT_TYPE = "checkpoint";
 
     /**
      * A method of a type.
@@ -100,7 +99,7 @@ final class Types {
         if (effect == null) {
             throw new Refusal(Status.NO_SUCH_METHOD, "type '" + call.type() + "' has no method '" + name + "'");
         }
-        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(CHECKPOINT_TYPE);
+        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(Client.CHECKPOINT_TYPE);
         Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);
         if (found.methods.length < MAX_REMEMBERED_METHODS) {
             found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);

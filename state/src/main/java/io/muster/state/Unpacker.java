@@ -22,9 +22,6 @@ public final class Unpacker {
     //   CLIENT  generation, kind, name, floor, and for a positional client its stamp
     //   RECORD  generation, kind, name, sequence number, fingerprint, form, and a value, a result or a result's hash
 
-    /** The form of a record whose result an earlier piece has taken to the same slot. */
-    static final int SENT_BEFORE = CallRecord.PARKED + 1;
-
     /** Smaller results go with each of their records, which costs less than remembering where they have been. */
     private static final int REMEMBERED_FROM_BYTES = 256;
 
@@ -197,7 +194,7 @@ public final class Unpacker {
         private void writeResult(Sent sent) {
             Long hash = sentHashes.get(sent);
             if (hash != null) {
-                body.u8(SENT_BEFORE).i64(hash);
+                body.u8(PieceLoader.SENT_BEFORE).i64(hash);
                 return;
             }
             byte[] result = spill.get(resultPlaces.getLong((int) sent.position));

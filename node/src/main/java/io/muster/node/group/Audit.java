@@ -55,7 +55,7 @@ final class Audit {
         int voters = group.replica.log().membership().voters().size();
         if (digests.values().stream()
                 .anyMatch(other -> !other.equals(own) && Collections.frequency(digests.values(), other) > voters / 2)) {
-            groups.discard(group.id, group.replica.term(), "its state differs from the majority's");
+            groups.lifecycle.discard(group.id, group.replica.term(), "its state differs from the majority's");
         }
     }
 }

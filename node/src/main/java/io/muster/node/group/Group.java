@@ -4,7 +4,7 @@ import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.node.link.Leadership;
 import io.muster.node.relay.CallSection;
-import io.muster.node.relay.Envelopes;
+import io.muster.node.relay.LoneCaller;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
@@ -374,7 +374,7 @@ public final class Group {
 
     private void applyCalls(Entry entry) {
         groups.loneCaller.onCall(
-                Envelopes.loneOrigin(Commands.Calls.read(entry).envelopes()),
+                LoneCaller.originOf(Commands.Calls.read(entry).envelopes()),
                 services.clock().now());
         LazyState lazy = lazyState();
         Replies replies = primary == null ? Replies.NONE : services.replies();
@@ -421,7 +421,7 @@ public final class Group {
         GroupState upper = state().splitOff(slot);
         if (membership.isVoter(services.self())) {
             Membership founders = Membership.founding(membership.voters(), membership.planVersion());
-            groups.addChild(this, upper, new SnapshotHeader(birth, founders));
+            groups.lifecycle.addChild(this, upper, new SnapshotHeader(birth, founders));
         }
         if (primary != null) {
             primary.leader.announceCommit();

@@ -172,11 +172,11 @@ final class GroupHost implements ReplicaHost {
 
     @Override
     public void removed(Membership proof) {
-        groups.remove(id, proof);
+        groups.lifecycle.remove(id, proof);
     }
 
     @Override
     public void superseded(long term) {
-        groups.discard(id, term, "version 0.1.0 forced the others to go on without it");
+        groups.lifecycle.discard(id, term, "version 0.1.0 forced the others to go on without it");
     }
 }

@@ -119,7 +119,7 @@ final class GroupLoader {
         unloaded.remove(id);
         GroupRecord record = recordOf(id);
         if (record.base() == GroupRecord.Base.REMOVED) {
-            groups.addRemoved(id, record);
+            groups.lifecycle.addRemoved(id, record);
             eraseLeftovers(id);
             return;
         }

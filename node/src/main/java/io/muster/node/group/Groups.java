@@ -6,12 +6,10 @@ import io.muster.node.relay.LoneCaller;
 import io.muster.placement.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.HardState;
-import io.muster.replication.LegacyForces;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
 import io.muster.replication.Position;
-import io.muster.replication.Standing;
 import io.muster.state.GroupState;
 import io.muster.state.LooseEnd;
 import io.muster.storage.Store;
@@ -19,18 +17,14 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The replicas on this node: creates and removes them, hands them their input and steps those that have work. */
+/** The replicas on this node: hands them their input and steps those that have work. */
 public final class Groups {
     /** The bytes of a run of calls this long must not change once a group has been given it. Shorter ones are copied. */
     public static final int KEPT_RUN_BYTES = 1 << 20;
@@ -41,6 +35,7 @@ public final class Groups {
 
     public final ReplicaTrust trust;
 
+    final GroupLifecycle lifecycle;
     final Snapshots snapshots;
     final Throttle throttle;
     final CallRuns runs = new CallRuns();
@@ -54,9 +49,6 @@ public final class Groups {
     private final LazyState.Worker backupWorker;
     private final NavigableMap<Integer, Group> inOrder = new TreeMap<>();
     private final Int2ObjectMap<Group> byId = new Int2ObjectOpenHashMap<>();
-    private final Map<Integer, GroupRecord> removed = new HashMap<>();
-    /** Empty replicas made in this run for groups that the node had never heard of: perhaps a split's children. */
-    private final Set<Integer> unborn = new HashSet<>();
 
     private final List<Group> active = new ArrayList<>();
     private @Nullable GroupLoader loader;
@@ -64,6 +56,7 @@ public final class Groups {
     public Groups(Services services) {
         this.services = services;
         intact = new IntactSlots(services.store());
+        lifecycle = new GroupLifecycle(services, this, intact);
         trust = new ReplicaTrust(this, intact);
         missedEntries = new MissedEntries(services);
         backupWorker = new LazyState.Worker(
@@ -149,7 +142,7 @@ public final class Groups {
     public void onMessage(int from, int id, Message message, @Nullable RoomReport report) {
         Group group = find(id);
         if (group == null) {
-            group = greetStranger(from, id, message);
+            group = lifecycle.greetStranger(from, id, message);
         }
         if (group != null) {
             group.replica.receive(from, missedEntries.screen(group, message, throttle.isSwamped()));
@@ -281,6 +274,15 @@ public final class Groups {
         return loader != null;
     }
 
+    /** Whether the start that is under way will make this child itself. */
+    boolean loaderTakes(Group parent, GroupState child, SnapshotHeader birth) {
+        return loader != null && loader.offer(parent, child, birth);
+    }
+
+    Collection<Group> before(int id) {
+        return inOrder.headMap(id).values();
+    }
+
     Group add(int id, GroupRecord record, Log log, @Nullable GroupState state, boolean durable) {
         Group group = new Group(services, this, id, record, log, state, durable);
         inOrder.put(id, group);
@@ -295,69 +297,6 @@ public final class Groups {
         return add(id, record, new Log(Position.NOTHING, Membership.UNKNOWN), null, true);
     }
 
-    void addRemoved(int id, GroupRecord marker) {
-        removed.put(id, marker);
-    }
-
-    /** A child that has spoken before the split was applied here keeps its term, and any data that it has (M4). */
-    void addChild(Group parent, GroupState state, SnapshotHeader birth) {
-        int id = state.start();
-        if (loader != null && loader.offer(parent, state, birth)) {
-            return;
-        }
-        Group early = find(id);
-        if (early != null && early.hasState() && early.replica.log().last().isBefore(birth.position())) {
-            discard(id, early.replica.term(), "version 0.1.0 forced its parent back to before their split");
-            early = find(id);
-        }
-        if (proofOfRemoval(id, birth.position().term()) != null || (early != null && early.hasState())) {
-            return;
-        }
-        removed.remove(id);
-        HardState hardState = early == null || unborn.contains(id)
-                ? parent.replica.childState(parent.appliedIndex(), early == null ? 0 : early.replica.term())
-                : early.replica.hardState();
-        if (early != null) {
-            retire(early);
-        }
-        GroupRecord record = GroupRecord.of(GroupRecord.Base.SPLIT, hardState.bornAt(birth.position()));
-        services.store().saveRecord(id, record.encode());
-        Group child = add(id, record, new Log(birth.position(), birth.membership()), state, false);
-        parent.dependants.add(child);
-        if (parent.replica.leader() != null) {
-            child.replica.standNow();
-        } else {
-            child.replica.awaitCandidate();
-        }
-        LOG.info("Group {} split off group {}", id, parent.id);
-    }
-
-    /** Deletes a replica on its own group's word, never because a map lacks it (M6). */
-    void remove(int id, Membership proof) {
-        Group group = byId.get(id);
-        group.applySplitsOf(proof);
-        if (group.isPinned()) {
-            return; // It will be told again.
-        }
-        GroupRecord marker = new GroupRecord(GroupRecord.Base.REMOVED, HardState.empty(group.replica.term()), 0, proof);
-        retire(group);
-        services.store().saveRecord(id, marker.encode());
-        services.store().erase(id);
-        removed.put(id, marker);
-        LOG.info("Group {} has moved away", id);
-    }
-
-    /** Replaces a replica by an empty one, which its peers refill. */
-    void discard(int id, long term, String reason) {
-        Group group = byId.get(id);
-        if (!group.isPinned()) {
-            LOG.error("Group {}: discarding this replica, because {}", id, reason);
-            retire(group);
-            addEmpty(id, HardState.empty(term));
-            services.store().erase(id);
-        }
-    }
-
     void sendLeadership(int node, int id, Leadership leadership) {
         services.junctions().tellLeadership(node, id, leadership);
     }
@@ -368,60 +307,11 @@ public final class Groups {
         }
     }
 
-    /** Makes an empty replica if the sender counts this node as a member, later than any removal. */
-    private @Nullable Group greetStranger(int from, int id, Message message) {
-        if (splitAgainIfUndone(id, message.term())) {
-            return null;
-        }
-        long memberAtVersion = switch (message) {
-            case Message.Append append -> append.membershipVersion();
-            case Message.Inquiry inquiry when inquiry.asVoter() -> inquiry.membershipVersion();
-            default -> 0;
-        };
-        Membership proof = proofOfRemoval(id, message.term());
-        if (memberAtVersion > (proof == null ? 0 : proof.version())) {
-            GroupRecord marker = removed.remove(id);
-            if (marker != null) {
-                // If the removal was undone, the history that went on has never counted on this node.
-                return addEmpty(id, proof == null ? HardState.unfilled() : marker.hardState());
-            }
-            unborn.add(id);
-            return addEmpty(id, intact.contains(id) ? HardState.unfilled() : HardState.empty(0));
-        }
-        if (proof != null && message instanceof Message.Inquiry inquiry) {
-            GroupHost.send(
-                    services.peers(),
-                    from,
-                    id,
-                    new Message.Testimony(0, inquiry.life(), Position.NOTHING, Standing.LOST, proof, proof));
-        }
-        return null;
-    }
-
-    /** A child whose split was undone would be a second owner of its slots. The first owner's new child replaces it. */
-    private boolean splitAgainIfUndone(int id, long term) {
-        for (Group owner : inOrder.headMap(id).values()) {
-            if (id < owner.end()
-                    && LegacyForces.mayBeUndone(term, owner.replica.log().termAt(owner.appliedIndex()))) {
-                owner.split(id);
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Null if this node's replica was not removed, or its removal was undone before that term. */
-    private @Nullable Membership proofOfRemoval(int id, long term) {
-        GroupRecord marker = removed.get(id);
-        return marker == null || LegacyForces.mayBeUndone(marker.hardState().term(), term) ? null : marker.membership();
-    }
-
-    private void retire(Group group) {
+    void retire(Group group) {
         snapshots.cancel(group);
         snapshots.cancelDownload(group);
         group.retire();
         inOrder.remove(group.id);
         byId.remove(group.id);
-        unborn.remove(group.id);
     }
 }

@@ -17,6 +17,9 @@ import java.util.List;
  * and leave out the origin and the fingerprint too where those are as before. Flags in the length say so.
  */
 public final class Envelopes {
+    /** The bit of a tag by which a relay asks to be told if its call parks. */
+    static final long ASKS_IF_PARKED = 1L << 22;
+
     private static final int RELAY_BITS = 8;
     static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
     private static final int FOLD = -1;
@@ -92,7 +95,7 @@ public final class Envelopes {
 
     /** Whether the relay wants to be told if the call with this tag parks. */
     public static boolean asksIfParked(long tag) {
-        return PendingCalls.asksIfParked(tag);
+        return (tag & ASKS_IF_PARKED) != 0;
     }
 
     /** Writes a combined call with no total, which asks for the records of the members in this run. */
@@ -109,12 +112,6 @@ public final class Envelopes {
                 call.write(new ByteWriter().i32(0).i32(origin(node, 0)).i64(0).i64(0));
         end(out, 0);
         return out.toArray();
-    }
-
-    /** The origin of a run's only call, or {@link LoneCaller#SEVERAL}. */
-    public static int loneOrigin(ByteReader run) {
-        boolean alone = run.remaining() >= HEADER_BYTES && run.remaining() - HEADER_BYTES == run.i32();
-        return alone ? run.i32() : LoneCaller.SEVERAL;
     }
 
     /** A {@link CombinedView} follows. Pass the result to {@link #end(ByteWriter, int)}. */

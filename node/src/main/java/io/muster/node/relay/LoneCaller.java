@@ -1,5 +1,7 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.ByteReader;
+
 /**
  * Notices when all the calls come from one caller, who sends each as soon as the last is answered. Half of such a call's
  * time goes on waking the threads that it passes, and they have nothing else to do, so they may as well stay awake.
@@ -14,6 +16,13 @@ public final class LoneCaller {
     private int caller = SEVERAL;
     private int inARow;
     private long lastCallAt;
+
+    /** The origin of a run's only call, or {@link #SEVERAL}. */
+    public static int originOf(ByteReader run) {
+        boolean alone =
+                run.remaining() >= Envelopes.HEADER_BYTES && run.remaining() - Envelopes.HEADER_BYTES == run.i32();
+        return alone ? run.i32() : SEVERAL;
+    }
 
     public void onCall(int from, long now) {
         boolean goesOn = from == caller && from != SEVERAL && now - lastCallAt <= LONGEST_GAP_MILLIS;

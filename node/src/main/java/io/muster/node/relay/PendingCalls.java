@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * this table, a bit that asks to be told if it parks, and a serial number that no earlier run used.
  */
 final class PendingCalls {
-    private static final int PLACE_BITS = 22;
+    private static final int PLACE_BITS = Long.numberOfTrailingZeros(Envelopes.ASKS_IF_PARKED);
     private static final int MAX_CALLS = 1 << PLACE_BITS;
-    private static final long ASKS_IF_PARKED = 1L << PLACE_BITS;
 
     /** Free places beyond these keep no object, which no budget would count. */
     private static final int REUSED_PLACES = 8192;
@@ -46,10 +45,6 @@ final class PendingCalls {
         this.budget = budget;
         budget.addRelay();
         serial = random.nextLong();
-    }
-
-    static boolean asksIfParked(long tag) {
-        return (tag & ASKS_IF_PARKED) != 0;
     }
 
     boolean isEmpty() {
@@ -123,7 +118,7 @@ final class PendingCalls {
 
     /** Each call of a chain has its own tag, so that a second answer to one is not taken for the next one's. */
     void tag(PendingCall call, boolean asksIfParked) {
-        call.tag = ++serial << (PLACE_BITS + 1) | (asksIfParked ? ASKS_IF_PARKED : 0) | placeOf(call.tag);
+        call.tag = ++serial << (PLACE_BITS + 1) | (asksIfParked ? Envelopes.ASKS_IF_PARKED : 0) | placeOf(call.tag);
     }
 
     @Nullable

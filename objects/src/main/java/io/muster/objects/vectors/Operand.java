@@ -1,7 +1,7 @@
 package io.muster.objects.vectors;
 
-import io.muster.objects.Arguments;
 import io.muster.objects.Refusal;
+import io.muster.objects.ValueKinds;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
@@ -35,7 +35,7 @@ public final class Operand extends Term {
         int tag = in.u8();
         if (!Layout.describes(tag)) {
             throw new Refusal(
-                    Status.BAD_ARGUMENT, "only numbers and vectors can be merged, not " + Arguments.kindOf(tag));
+                    Status.BAD_ARGUMENT, "only numbers and vectors can be merged, not " + ValueKinds.nameOf(tag));
         }
         Layout layout = Layout.read(in, tag);
         if (!Layout.isSparse(tag)) {

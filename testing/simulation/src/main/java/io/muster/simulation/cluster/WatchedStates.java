@@ -6,12 +6,12 @@ import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.Envelope;
-import io.muster.state.Floors;
 import io.muster.state.GroupState;
 import io.muster.state.HotObject;
 import io.muster.state.LooseEnd;
 import io.muster.state.Objection;
 import io.muster.state.Replies;
+import io.muster.state.ResultHolder;
 import io.muster.state.Room;
 import io.muster.state.Rounds;
 import io.muster.state.Slots;
@@ -183,7 +183,7 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public List<Floors.Holder> nextHolders() {
+        public List<ResultHolder> nextHolders() {
             return state.nextHolders();
         }
 

@@ -3,7 +3,6 @@ package io.muster.cli.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.cli.ThisProgram;
-import io.muster.tools.ToolsCommand;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,14 +18,18 @@ final class Programs {
 
     /** The command line that runs {@code muster} in a new JVM. */
     static List<String> muster(List<String> jvmFlags, List<String> arguments) {
-        return java(jvmFlags, ToolsCommand.class, arguments);
+        return java(jvmFlags, "io.muster.tools.ToolsCommand", arguments);
     }
 
     static List<String> java(List<String> jvmFlags, Class<?> main, List<String> arguments) {
+        return java(jvmFlags, main.getName(), arguments);
+    }
+
+    private static List<String> java(List<String> jvmFlags, String main, List<String> arguments) {
         return Stream.of(
                         List.of(ThisProgram.JAVA, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
                         jvmFlags,
-                        List.of("-cp", System.getProperty("java.class.path"), main.getName()),
+                        List.of("-cp", System.getProperty("java.class.path"), main),
                         arguments)
                 .flatMap(List::stream)
                 .toList();
