@@ -73,6 +73,11 @@ record Elements(byte[] bytes, int at, int width, int count) {
                 : holdsLargeDouble(offsetOf(from), length);
     }
 
+    /** The range of some of these floating numbers. Its first bound is infinite or NaN if one of them is. */
+    Range rangeOf(int from, int length) {
+        return width == Float.BYTES ? rangeOfFloats(offsetOf(from), length) : rangeOfDoubles(offsetOf(from), length);
+    }
+
     /** Rewrites every NaN among these floating numbers as the same one. */
     void unifyNaNs() {
         if (!holdsLarge(0, count)) {
@@ -85,6 +90,33 @@ record Elements(byte[] bytes, int at, int width, int count) {
                 LittleEndian.putLong(bytes, offsetOf(i), Double.doubleToLongBits(doubleAt(i)));
             }
         }
+    }
+
+    /** The bits of absolute values are in the order of the values. Taking one away first sends zeros to the top. */
+    private Range rangeOfDoubles(int start, int length) {
+        checkFromIndexSize(start, 8 * length, bytes.length);
+        long least = Long.MAX_VALUE;
+        long most = 0;
+        for (int i = 0; i < length; i++) {
+            long bits = LittleEndian.getLong(bytes, start + 8 * i);
+            least = Math.min(least, (bits - 1) & Long.MAX_VALUE);
+            most = Math.max(most, bits & Long.MAX_VALUE);
+        }
+        double unit = Math.ulp(Double.longBitsToDouble(Math.min(least, DOUBLE_EXPONENT)));
+        return new Range(unit, Double.longBitsToDouble(most), 0);
+    }
+
+    private Range rangeOfFloats(int start, int length) {
+        checkFromIndexSize(start, 4 * length, bytes.length);
+        int least = Integer.MAX_VALUE;
+        int most = 0;
+        for (int i = 0; i < length; i++) {
+            int bits = LittleEndian.getInt(bytes, start + 4 * i);
+            least = Math.min(least, (bits - 1) & Integer.MAX_VALUE);
+            most = Math.max(most, bits & Integer.MAX_VALUE);
+        }
+        return new Range(
+                Math.ulp(Float.intBitsToFloat(Math.min(least, FLOAT_EXPONENT))), Float.intBitsToFloat(most), 0);
     }
 
     private boolean holdsLargeDouble(int start, int length) {

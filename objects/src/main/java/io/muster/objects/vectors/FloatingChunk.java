@@ -23,7 +23,7 @@ final class FloatingChunk extends Chunk {
     private static final double EXCESS_UNIT = Math.scalb(1.0, EXCESS_EXPONENT);
     private static final int USUAL_DEPTH = 2;
 
-    private static final int HEAP_BYTES_WHEN_EMPTY = 56;
+    private static final int HEAP_BYTES_WHEN_EMPTY = 96;
     private static final int HEAP_BYTES_PER_LAYER = 24;
     private static final Layer[] NO_LAYERS = {};
     private static final ThreadLocal<Decoding> DECODING = ThreadLocal.withInitial(Decoding::new);
@@ -41,6 +41,12 @@ final class FloatingChunk extends Chunk {
 
     /** False only if the first layer is finite and far from overflow. */
     private boolean mayHoldLarge;
+
+    /** Known while all its terms have been dense operands. */
+    private Range range = Range.UNKNOWN;
+
+    /** Whether it was sent with every element, and so has paid for a whole layer of the sum that it is added to. */
+    private boolean cameDense;
 
     private static final class Decoding {
         final double[] first = new double[LENGTH];
@@ -60,7 +66,9 @@ final class FloatingChunk extends Chunk {
 
     static FloatingChunk decode(Elements elements, int from, int length) {
         FloatingChunk chunk = new FloatingChunk(length, DECODING.get().first);
-        chunk.mayHoldLarge = elements.holdsLarge(from, length);
+        chunk.range = elements.rangeOf(from, length);
+        chunk.mayHoldLarge = !ShortSum.isOrdinary(chunk.range.first());
+        chunk.cameDense = true;
         LayerCodec.widen(elements, from, chunk.first, length);
         return chunk;
     }
@@ -69,6 +77,7 @@ final class FloatingChunk extends Chunk {
         int depth = readDepth(in);
         Decoding arrays = DECODING.get();
         FloatingChunk chunk = new FloatingChunk(length, arrays.first);
+        chunk.cameDense = LayerCodec.isDense(in);
         chunk.mayHoldLarge = LayerCodec.read(in, arrays.first, length);
         if (depth >= USUAL_DEPTH) {
             LayerCodec.read(in, arrays.second, length);
@@ -163,6 +172,7 @@ final class FloatingChunk extends Chunk {
         }
         copy.excess = excess == null ? null : excess.copy();
         copy.mayHoldLarge = mayHoldLarge;
+        copy.range = range;
         return copy.lasting();
     }
 
@@ -206,6 +216,7 @@ final class FloatingChunk extends Chunk {
 
     @Override
     void add(int place, Elements elements, int i) {
+        range = Range.UNKNOWN;
         double added = elements.doubleAt(i);
         double held = withoutExcess(place, first[place]);
         mayHoldLarge |= !ShortSum.isOrdinary(added);
@@ -220,6 +231,7 @@ final class FloatingChunk extends Chunk {
 
     /** Adds to one element of a plain chunk, and rounds. */
     void addRounding(int place, Elements elements, int i) {
+        range = Range.UNKNOWN;
         first[place] += elements.doubleAt(i);
         mayHoldLarge |= isLarge(first[place]) || elements.holdsLarge(i, 1);
     }
@@ -250,6 +262,7 @@ final class FloatingChunk extends Chunk {
             add(offered);
             return;
         }
+        range = Range.UNKNOWN;
         if (!isPlain()) {
             first = rounded(type.width());
             second = null;
@@ -273,6 +286,11 @@ final class FloatingChunk extends Chunk {
 
     /** Each of the offered layers is added to the one at its own depth, and the errors are carried down. */
     private void add(FloatingChunk offered) {
+        range = offered.second == null && !mayHoldLarge ? range.plus(offered.range) : Range.UNKNOWN;
+        if (range.isSecondExact()) {
+            addToTwoLayers(first, second(), offered.first);
+            return;
+        }
         if (mayHoldLarge) {
             takeExcess(first);
             takeExcess(offered.first);
@@ -284,16 +302,16 @@ final class FloatingChunk extends Chunk {
             }
         }
         addKeepingErrors(first, offered.first);
-        addToSecond(offered.first);
+        addToSecond(offered.first, offered.cameDense);
         if (offered.second != null) {
-            addToSecond(offered.second);
+            addToSecond(offered.second, false);
         }
         for (int top = 0; top < offered.lower.length; top++) {
             Layer layer = offered.lower[top];
             if (top == lower.length) {
                 addLayer(layer);
             } else if (layer.isDense()) {
-                addBelow(top, layer.elements());
+                addBelow(top, layer.elements(), true);
             } else {
                 for (int entry = 0; entry < layer.count(); entry++) {
                     addBelow(top, layer.placeAt(entry), layer.valueAt(entry));
@@ -302,22 +320,24 @@ final class FloatingChunk extends Chunk {
         }
     }
 
-    private void addToSecond(double[] carried) {
+    private void addToSecond(double[] carried, boolean mayFillLayer) {
         if (second == null) {
             second = Arrays.copyOf(carried, length);
         } else {
             addKeepingErrors(second, carried);
-            addBelow(0, carried);
+            addBelow(0, carried, mayFillLayer);
         }
     }
 
-    private void addBelow(int top, double[] carried) {
+    /** Many errors are added to a dense layer far faster, so the first thin one that they reach may be filled out. */
+    private void addBelow(int top, double[] carried, boolean mayFillLayer) {
         for (int layer = top; Layer.nextNotZero(carried, 0, length) < length; layer++) {
             if (layer == lower.length) {
-                addLayer(Layer.of(Arrays.copyOf(carried, length)));
-                return;
+                addLayer(new Layer(length));
             }
-            lower[layer].addKeepingErrors(carried);
+            boolean wasDense = lower[layer].isDense();
+            lower[layer].addKeepingErrors(carried, mayFillLayer);
+            mayFillLayer &= wasDense;
         }
     }
 
@@ -327,6 +347,15 @@ final class FloatingChunk extends Chunk {
                 addLayer(new Layer(length));
             }
             carried = lower[layer].add(place, carried);
+        }
+    }
+
+    private static void addToTwoLayers(double[] sums, double[] errors, double[] added) {
+        for (int i = 0, end = Math.min(sums.length, Math.min(errors.length, added.length)); i < end; i++) {
+            double a = sums[i];
+            double b = added[i];
+            sums[i] = a + b;
+            errors[i] += errorOfSum(a, b);
         }
     }
 

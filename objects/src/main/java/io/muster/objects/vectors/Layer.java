@@ -6,7 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of a chunk's lower layers. Few elements reach those, so it lists the ones that have until half of them do. A term
+ * One of a chunk's lower layers. Few elements reach those, so it lists the ones that have until half of them do, or a dense term brings many at once. A term
  * ends in the first layer that has nothing at its place, so a sum grows by one entry at most for each number added.
  */
 final class Layer {
@@ -83,18 +83,33 @@ final class Layer {
     }
 
     /** Adds to every element, and leaves the rounding errors in place of what was added. */
-    void addKeepingErrors(double[] added) {
+    void addKeepingErrors(double[] added, boolean mayFill) {
         if (!isDense() && areFew(added)) {
             for (int place = 0; (place = nextNotZero(added, place, length)) < length; place++) {
                 added[place] = add(place, added[place]);
             }
             return;
         }
-        boolean wasDense = isDense();
         double[] elements = elements();
         FloatingChunk.addKeepingErrors(elements, added);
-        if (!wasDense) {
+        if (mayFill || isDense()) {
+            fill(elements);
+        } else {
             become(elements);
+        }
+    }
+
+    /** Adds the absolute value of each element to its bound. */
+    void addMagnitudesTo(double[] bounds) {
+        double[] held = values;
+        if (places == null) {
+            for (int i = 0, end = Math.min(bounds.length, held.length); i < end; i++) {
+                bounds[i] += Math.abs(held[i]);
+            }
+        } else {
+            for (int entry = 0; entry < count; entry++) {
+                bounds[places[entry]] += Math.abs(held[entry]);
+            }
         }
     }
 
@@ -137,10 +152,8 @@ final class Layer {
     private void insert(int entry, int place, double value) {
         short[] listed = places;
         if (listed == null || 2 * count >= length) {
-            values = elements();
+            fill(elements());
             values[place] = value;
-            places = null;
-            count = length;
             return;
         }
         if (count == listed.length) {
@@ -155,15 +168,19 @@ final class Layer {
         count++;
     }
 
+    private void fill(double[] elements) {
+        places = null;
+        values = elements;
+        count = length;
+    }
+
     private void become(double[] elements) {
         int notZero = 0;
         for (double element : elements) {
             notZero += element != 0 ? 1 : 0;
         }
         if (2 * notZero > length) {
-            places = null;
-            values = elements;
-            count = length;
+            fill(elements);
             return;
         }
         short[] listed = new short[notZero];

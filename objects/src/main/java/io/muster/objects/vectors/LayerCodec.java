@@ -63,8 +63,13 @@ final class LayerCodec {
         }
     }
 
+    /** Whether the next layer has every element. */
+    static boolean isDense(ByteReader in) {
+        return in.peek() != ZEROS;
+    }
+
     static Layer readLower(ByteReader in, int length) {
-        if (in.peek() != ZEROS) {
+        if (isDense(in)) {
             double[] elements = new double[length];
             read(in, elements, length);
             return Layer.of(elements);
@@ -83,7 +88,7 @@ final class LayerCodec {
         Elements elements = Elements.read(in, WIDTH_BY_FORM[form], length);
         switch (form) {
             case ZEROS -> Arrays.fill(layer, 0, length, 0);
-            case UPPER_HALVES -> readUpperHalves(elements.bytes(), elements.at(), layer, length);
+            case UPPER_HALVES -> OF_THREAD.get().readUpperHalves(elements, layer);
             default -> widen(elements, 0, layer, length);
         }
         boolean mayHoldLarge = form == UPPER_HALVES || (form != ZEROS && elements.holdsLarge(0, length));
@@ -200,10 +205,19 @@ final class LayerCodec {
         new Elements(bytes, at, width, layer.length).unifyNaNs();
     }
 
-    private static void readUpperHalves(byte[] bytes, int at, double[] layer, int length) {
-        Objects.checkFromIndexSize(at, 4 * length, bytes.length);
-        for (int i = 0, end = Math.min(length, layer.length); i < end; i++) {
-            layer[i] = Double.longBitsToDouble((long) LittleEndian.getInt(bytes, at + 4 * i) << Integer.SIZE);
+    /** By way of bytes, since the compiler does not vectorise a loop that makes doubles of bits. */
+    private void readUpperHalves(Elements halves, double[] layer) {
+        spread(halves.bytes(), halves.at(), bits, halves.count());
+        LittleEndian.view(bytes, 0, Double.BYTES * halves.count())
+                .asLongBuffer()
+                .put(bits, 0, halves.count());
+        widen(new Elements(bytes, 0, Double.BYTES, halves.count()), 0, layer, halves.count());
+    }
+
+    private static void spread(byte[] halves, int at, long[] bits, int length) {
+        Objects.checkFromIndexSize(at, 4 * length, halves.length);
+        for (int i = 0, end = Math.min(length, bits.length); i < end; i++) {
+            bits[i] = (long) LittleEndian.getInt(halves, at + 4 * i) << Integer.SIZE;
         }
     }
 

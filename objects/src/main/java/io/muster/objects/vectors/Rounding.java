@@ -32,9 +32,7 @@ final class Rounding {
         }
         double[] doubts = new double[first.length];
         for (Layer layer : lower) {
-            for (int entry = 0; entry < layer.count(); entry++) {
-                doubts[layer.placeAt(entry)] += Math.abs(layer.valueAt(entry));
-            }
+            layer.addMagnitudesTo(doubts);
         }
         for (int i = 0; i < rounded.length; i++) {
             double beyond = excess == null ? 0 : excess.get(i);
