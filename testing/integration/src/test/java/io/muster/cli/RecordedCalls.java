@@ -44,7 +44,7 @@ final class RecordedCalls {
     /** While a named client asks for its old results: the number that version 0.1.0 gave its last call. Otherwise -1. */
     private long number = -1;
 
-    private boolean asking;
+    private boolean byNumber;
 
     private RecordedCalls(String addresses, String namespace) {
         this.addresses = addresses;
@@ -56,17 +56,21 @@ final class RecordedCalls {
         if (arguments.length == 2) {
             new RecordedCalls(arguments[0], arguments[1]).write();
         } else {
-            question(arguments[0]).forEach(System.out::println);
+            question(arguments[0], false).forEach(System.out::println);
         }
         System.exit(0); // The waits stay open.
     }
 
-    /** Asks for the named clients' results by their numbers, reads every object, and ends the waits. */
-    static List<String> question(String addresses) {
+    /**
+     * Runs the named clients again, reads every object, and ends the waits.
+     *
+     * @param byNumber for the data of 0.1.0, whose programs are refused, but whose results can be asked for
+     */
+    static List<String> question(String addresses, boolean byNumber) {
         List<String> answers = new ArrayList<>();
         for (String namespace : NAMESPACES) {
             RecordedCalls calls = new RecordedCalls(addresses, namespace);
-            calls.asking = true;
+            calls.byNumber = byNumber;
             calls.runNamedClients();
             calls.as(null, calls::readEverything);
             calls.endWaits();
@@ -122,7 +126,7 @@ final class RecordedCalls {
         call("counter", "gone", "add", 1);
         call("counter", "gone", "delete");
         note("chain", () -> {
-            if (asking) {
+            if (byNumber) {
                 next().call("counter", "n", "add", 100);
                 return next().call("counter", "chained", "add", 2);
             }
@@ -192,7 +196,7 @@ final class RecordedCalls {
         // Version 0.1.0 refuses another count of parties, and later ones wait.
         note(
                 "barrier lone await",
-                () -> caller.withWaitLimit(Duration.ofMillis(20)).call("barrier", "lone", "await", 2));
+                () -> next().withWaitLimit(Duration.ofMillis(20)).call("barrier", "lone", "await", 2));
         call("barrier", "numbered", "await", 1, 0, 0);
         call("barrier", "numbered", "abort", "enough");
         call("barrier", "numbered", "await", 1, 0, 1);
@@ -226,7 +230,7 @@ final class RecordedCalls {
         if (caller.resume().isEmpty()) {
             call("counter", "saved", "add", 1);
             caller.checkpoint("half".getBytes(UTF_8));
-        } else {
+        } else if (byNumber) {
             number = 2;
         }
         call("counter", "saved", "add", 10);
@@ -293,7 +297,7 @@ final class RecordedCalls {
     private void as(String name, Runnable calls) {
         try (Muster muster = connect(name)) {
             caller = muster;
-            number = asking && name != null ? 0 : -1;
+            number = byNumber && name != null ? 0 : -1;
             calls.run();
         }
     }

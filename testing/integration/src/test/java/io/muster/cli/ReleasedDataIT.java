@@ -58,7 +58,7 @@ class ReleasedDataIT {
         }
 
         void assertAnswers(String cluster, String name) {
-            List<String> answers = new ArrayList<>(RecordedCalls.question(cluster));
+            List<String> answers = new ArrayList<>(RecordedCalls.question(cluster, this == V0_1_0));
             if (this != V0_1_0) {
                 answers.addAll(RecordedRounds.question(cluster));
             }
