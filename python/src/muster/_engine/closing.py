@@ -30,7 +30,8 @@ class Closing:
         return self._began_at + max(_WITHDRAWAL_LIMIT, self._deadline if self._giving_back else 0)
 
     def gave_up(self, call: Call) -> None:
-        if call.is_named() and call.may_take():
+        """A call that is being confirmed has had its answer. Only its question may still wait."""
+        if call.is_named() and call.question is None and call.may_take():
             self.left_waiting[_place_of(call)] = call
 
     def begin(self, now: float) -> None:

@@ -46,8 +46,9 @@ final class Closing {
         return hasBegun() ? beganAt + Math.max(WITHDRAWAL_LIMIT, givingBack.isEmpty() ? 0 : deadline) : NEVER;
     }
 
+    /** A call that is being confirmed has had its answer. Only its question may still wait. */
     void gaveUp(Call call) {
-        if (call.isNamed() && call.mayTake()) {
+        if (call.isNamed() && call.confirmation == null && call.mayTake()) {
             leftWaiting.put(call.place(), call);
         }
     }
