@@ -1,19 +1,18 @@
 package io.muster.simulation.fault;
 
+import io.muster.node.salvage.Findings;
 import io.muster.node.salvage.Salvage;
 import io.muster.placement.ClusterHealth;
 import io.muster.placement.ClusterHealth.StuckGroup;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.kernel.Violation;
-import io.muster.state.Slots;
 import io.muster.storage.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds what {@code status} advises after two harmed disks to the facts, and follows it to the end. */
 public final class StatusAdvice {
@@ -34,7 +33,7 @@ public final class StatusAdvice {
         List<Integer> harmed = nemesis.harmedNodes();
         return !stuck.isEmpty()
                 && stuck.stream()
-                        .allMatch(group -> group.advice().contains("muster salvage")
+                        .allMatch(group -> (group.advice().contains("muster salvage") || isToRestore(group))
                                 && harmed.containsAll(group.disksToTrust())
                                 && harmed.stream()
                                         .allMatch(node -> group.waitingFor().contains(node)
@@ -42,23 +41,27 @@ public final class StatusAdvice {
                                                         .contains(node)));
     }
 
-    /** Stops the nodes, and requires that their folders give a copy of every slot. */
+    /** Stops the nodes, and requires that their folders give a copy of every range, unless {@code status} knew of none. */
     public void salvage() {
+        boolean mayLackACopy = cluster.health().stuckGroups().stream().anyMatch(StatusAdvice::isToRestore);
         Map<String, Disk> folders = new LinkedHashMap<>();
         cluster.members().forEach(Machine::crash);
         cluster.members()
                 .forEach(machine ->
                         folders.put(machine.toString(), machine.drive().disk()));
-        AtomicInteger slots = new AtomicInteger();
         try {
-            new Salvage(folders, cluster.statesForReading())
-                    .writeTo(state ->
-                            slots.addAndGet(state.start() == Slots.DIRECTORY ? 0 : state.end() - state.start()));
+            Findings findings = new Salvage(folders, cluster.statesForReading()).writeTo(_ -> {});
+            if (!mayLackACopy
+                    && findings.ranges().stream().anyMatch(range -> range.verdict() == Findings.Verdict.NO_COPY)) {
+                throw new Violation("salvage found no copy of some range: " + findings.ranges());
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        if (slots.get() != Slots.COUNT) {
-            throw new Violation("salvage gave " + slots + " of " + Slots.COUNT + " slots");
-        }
+    }
+
+    /** A child's only copies may have been on the two disks, if its third voter missed the split. */
+    private static boolean isToRestore(StuckGroup group) {
+        return group.advice().endsWith("restore a backup into a new cluster.");
     }
 }
