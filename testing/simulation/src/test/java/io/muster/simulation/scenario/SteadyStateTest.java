@@ -82,7 +82,7 @@ class SteadyStateTest extends Story {
     void aBackupWithASlowDiskNeedsNone() {
         c.drive().slowBy(20 * MILLISECOND);
 
-        write(2 * LOG_LIMIT_BYTES);
+        write(4 * LOG_LIMIT_BYTES);
 
         assertThat(refilled).isEmpty();
     }
