@@ -33,6 +33,7 @@ final class CallSender {
     /** A large call is given the time that its bytes may take, since a copy of it would only add to the delay. */
     private static final int SLOWEST_BYTES_PER_MILLI = 10_000;
 
+    private static final int LARGE_TOTAL_BYTES = 16 << 10;
     private static final int FORWARD_BYTES = 256 << 10;
     private static final int REFETCH_BYTES = 4 << 20;
 
@@ -80,7 +81,7 @@ final class CallSender {
     /** Sends a new call, or leaves one that has no room yet to take its turn among the waiting. */
     void start(PendingCall call, boolean mayHaveRecord) {
         call.receivedAt = home.nowMillis();
-        call.resendEveryMillis = FIRST_RESEND_MILLIS + millisForBytes(call);
+        call.resendEveryMillis = (isLargeTotal(call) ? 4 : 1) * FIRST_RESEND_MILLIS + millisForBytes(call);
         if (call.share == Share.WAITING) {
             call.group = groupOf(call.slot);
             call.deferred = urgent = true;
@@ -120,9 +121,17 @@ final class CallSender {
         resendAll(call -> call.slot >= 0 && call.group != groupOf(call.slot));
     }
 
+    /** Whether all calls are waiting, and none of them is about to be sent. */
+    boolean onlyWaits() {
+        return pending.isEmpty() ? handedBack.isEmpty() : pending.size() == pending.waitingCount() && !isHurried();
+    }
+
+    private boolean isHurried() {
+        return urgent || waiting.isInMidSweep() || !handedBack.isEmpty();
+    }
+
     void scanIfDue(long now) {
-        boolean hurried = urgent || waiting.isInMidSweep() || !handedBack.isEmpty();
-        if (now >= (hurried ? nextUrgentScanAt : nextScanAt)) {
+        if (now >= (isHurried() ? nextUrgentScanAt : nextScanAt)) {
             long busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
             nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
             nextUrgentScanAt = now + Math.max(Relay.TICK_MILLIS / 2, busyMillis);
@@ -168,6 +177,11 @@ final class CallSender {
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
+    }
+
+    /** No junction adds up second copies, so a primary that is only slow would get one from every node. */
+    private static boolean isLargeTotal(PendingCall call) {
+        return call.form == PendingCall.Form.COMBINED && call.length >= LARGE_TOTAL_BYTES;
     }
 
     private static long millisForBytes(PendingCall call) {

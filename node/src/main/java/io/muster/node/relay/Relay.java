@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Relay {
     public static final long TICK_MILLIS = 20;
+    public static final long RESTING_TICK_MILLIS = 150;
 
     final Home home;
     final int origin;
@@ -105,12 +106,12 @@ public final class Relay {
     }
 
     public boolean hasPending() {
-        return !pending.isEmpty()
-                || !handedBack.isEmpty()
-                || !intake.isIdle()
-                || !combiner.isIdle()
-                || !tasks.isIdle()
-                || replies.hasBulk();
+        return !pending.isEmpty() || needsTicks();
+    }
+
+    /** If not, a turn every {@link #RESTING_TICK_MILLIS} will do for the calls that are pending. */
+    public boolean needsTicks() {
+        return !sender.onlyWaits() || !intake.isIdle() || !combiner.isIdle() || !tasks.isIdle() || replies.hasBulk();
     }
 
     /** Whether calls are waiting to be let in. */

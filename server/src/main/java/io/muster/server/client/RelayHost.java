@@ -34,6 +34,7 @@ public final class RelayHost {
     private final SequencedSet<ClientConnection> awaitingMemory = new LinkedHashSet<>();
     private final long idleMillis;
     private boolean tickDue;
+    private boolean restingTickDue;
     private boolean alarmSet;
     private boolean reassuranceDue;
 
@@ -70,9 +71,12 @@ public final class RelayHost {
     public boolean turn() {
         admitWaitingFrames();
         boolean more = relay.turn();
-        if (!tickDue && (relay.hasPending() || !awaitingMemory.isEmpty())) {
+        if (!tickDue && (relay.needsTicks() || !awaitingMemory.isEmpty())) {
             tickDue = true;
             thread.after(Relay.TICK_MILLIS, () -> tickDue = false);
+        } else if (!tickDue && !restingTickDue && relay.hasPending()) {
+            restingTickDue = true;
+            thread.after(Relay.RESTING_TICK_MILLIS, () -> restingTickDue = false);
         }
         wakeWithin(relay.nanosUntilDue());
         if (!reassuranceDue && !awaitingMemory.isEmpty()) {

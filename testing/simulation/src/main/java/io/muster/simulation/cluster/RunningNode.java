@@ -261,8 +261,9 @@ public final class RunningNode {
             if (relay.turn()) {
                 return 0;
             }
+            long tickMillis = relay.needsTicks() ? Relay.TICK_MILLIS : Relay.RESTING_TICK_MILLIS;
             return relay.hasPending()
-                    ? Math.min(relay.nanosUntilDue(), Relay.TICK_MILLIS * MILLISECOND)
+                    ? Math.min(relay.nanosUntilDue(), tickMillis * MILLISECOND)
                     : SimulatedThread.SLEEP;
         }
     }

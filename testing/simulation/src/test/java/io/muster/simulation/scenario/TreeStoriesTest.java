@@ -99,7 +99,7 @@ class TreeStoriesTest extends CombiningStory {
     void aSlowPrimaryIsNotSentEverythingAgain() {
         Cut backlog = network.hold(this::bringsCalls);
         List<Answer> merges = callAll(workers, LARGE_MERGE);
-        world.runFor(800 * MILLISECOND);
+        world.runFor(1400 * MILLISECOND);
         backlog.heal();
 
         assertAllSucceed(merges);
