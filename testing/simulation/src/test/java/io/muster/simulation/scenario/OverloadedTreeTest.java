@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.node.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
 import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.cluster.PeerNetwork.oneWay;
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,7 +37,8 @@ class OverloadedTreeTest extends CombiningStory {
 
     @Test
     void totalsThatWerePutOffAreAddedUpAgain() {
-        Cut uncommitted = network.hold(packet -> packet.from().equals(a) && packet.lane() == Lane.BULK);
+        Cut uncommitted =
+                network.hold(packet -> oneWay(a, b).or(oneWay(a, c)).test(packet) && packet.lane() != Lane.CONTROL);
         Vector large = Vector.of(new SplittableRandom(1).longs(QUEUED_BYTES / 4).toArray());
         clientOnlyOf(a).call(Request.of("map", TOTAL.name(), "put", "large", large));
         world.runFor(20 * MILLISECOND);
