@@ -136,3 +136,12 @@ heap is growing: by the log that it keeps for a stopped peer, or by a snapshot t
 each megabyte that survived. With one node down, either survivor's pause stops every call. The next ideas are to keep that log
 off the heap, and to touch the heap's next pages from a background thread. The first hand-over in a process's life also
 sets off the same traps as a kill.
+
+## Leaving a silent node
+
+A silent primary's groups had new primaries after about 320 ms, but its clients stayed for 450, so they set the worst wait. They now follow
+the backups' rule: 340 ms for a node that has answered each ping within 50 ms for a minute, and otherwise 450. A wrong guess costs a handshake.
+A ping that waits behind an upload counts as late, which a test of slow uploads showed us.
+
+Nothing was changed for a killed primary or a rolling restart. One idea was left untried: a dying process closes its sockets from the last to the first,
+so links to peers with high descriptors would start the election up to 40 ms sooner. [Ways between nodes](ways.md) has broken and stalled links.

@@ -97,3 +97,50 @@ with a profiler attached.
 
 Of nine starts each, Java took 152-192 ms (median 168). Python took 73-107 ms (median 85) against 48-72 ms (median 57) for
 an empty program. That interpreter loads several standard modules as it starts, so a bare one may show more than 28 ms.
+
+## The first seconds, again
+
+The machine had a load of 45 to 110, so these are the processor seconds of three nodes together, and no latency says anything.
+
+**Ahead-of-time profiles: not kept.** We trained JDK 25's cache on 15 s of `mix`, and then ran 8 s of it on fresh nodes, three times each, in turn.
+
+| | Without | With the cache |
+|---|---|---|
+| Until the first call | 12.1, 14.6, 12.4 | 7.2, 7.4, 7.3 |
+| Compilers under load | 19.0, 21.7, 19.1 | 17.3, 19.5, 18.1 |
+| The rest under load | 24.3, 22.6, 26.2 | 17.4, 25.5, 21.6 |
+
+The cache holds profiles and no code, and the settling is C2's work, not the wait for profiles. It also needs a running cluster at build time, and one exact JDK.
+
+**Less inlining halves that work.** With [every branch compiled](collector.md#the-compiler), C2 inlines cold paths too. The clusters of a column ran side by side.
+
+| | C2 in 28 s of `round` | The rest, for each of its last rounds | C2 in 40 s of `mix` | The rest, in its last 15 s |
+|---|---|---|---|---|
+| Default | 69 | 0.45 | 51 | 38.1 |
+| `FreqInlineSize=120` | 44 | 0.44 | | |
+| `InlineSmallCode=1000` | 52 | 0.45 | | |
+| Both, and `MaxInlineLevel=8` | 30 | 0.44 | 24 | 40.0 |
+| 70, 700 and 6 | | | 19 | 39.8 |
+
+Whether it costs a warm node anything needs a quiet machine. `bench/tricks` compares it as `deep-inlining`, beside the other tuning tricks.
+
+## A crowd that waits
+
+Each waiting client pinged every 200 ms, and each relay with a parked call woke every 20. Pushing heartbeats from the node would have
+halved the packets at best. Now the gap between pings is half the time since the client's last call, and 1.7 s at most, which is
+bounded by the 3 s after which a node stops renewing leases. The price: a long wait notices a silent node after up to 2 s. A node that dies
+with its sockets closed, and any new call, are as quick as before. A relay whose calls are all parked wakes every 150 ms.
+
+| `bench/crowd`, cores while waiting; load 50 to 200, one run each | Nodes | Workers |
+|---|---|---|
+| 3,000 workers, released | 1.93 | 4.81 |
+| With rarer pings, at the same time | 1.01 | 0.83 |
+| 6,000 workers with TLS, released | 1.58 | 6.22 |
+| With rarer pings, just before | 0.90 | 1.59 |
+| 3,000 workers, with resting relays too, on nodes told of four cores | 0.73 | 0.70 |
+
+Waking a thread cost about 140 µs on that machine, so the nodes' fixed wake-ups weigh more there than on a quiet one. The aim of a fifth is not shown
+for the nodes. What is left on them: the node thread's 100 ticks a second, which keep a failover quick, and the compiling of those cold paths.
+
+The 6,000 TLS connections, opened at once by 60 Python processes, had their first results after 11.2 s, and 8.5 s on the released build. They cost fresh
+nodes 50 and 46 processor seconds, compiling included. Nothing was changed for that.

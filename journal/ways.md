@@ -25,13 +25,14 @@ The root of the last three is that silence cannot tell a broken way from a slow 
 - **Every size takes the way.** A junction adds up large totals as it did small ones, and keeps a shared result, so that it crosses each link once.
 - **Clients are sent away** only when no replica answers for 750 ms, no node at all is heard for 400, or the primary has not answered for 5 s.
 - **A junction reports a broken link** to the nodes whose calls it passed there, so they need not wait for a timer.
+- **A large total is sent again on a timer only after 4 s,** and one that a busy primary put off is added up again on its way.
 
 | One key of 64 KiB, a worker on each of 841 nodes (`TreeStoriesTest -Dwidth=29`) | Before, by arithmetic | Now |
 |---|---|---|
 | Nodes that send to the primary | 840 | 56 |
 | Bytes that it gets, when the totals arrive together | 52.5 MiB | 5.3 MiB |
 | Copies of the result that it sends | 840 | 56 |
-| Totals sent again while it is 800 ms behind | | 0 |
+| Totals sent again while it is 1.4 s behind | | 0 |
 
 From 25 to 100 nodes, large calls still go directly, since a node whose calls average over 8 KiB does not count as busy. A node's
 250 merges of a round fall on about 100 keys and a row's on nearly all 256, so a junction would carry most bytes twice.
