@@ -10,8 +10,13 @@
   <artifactId>muster-simulation</artifactId>
   <description>The deterministic simulator.</description>
   <properties>
-    <!-- These tests do repay the optimizing compiler. -->
-    <argLine>-XX:+UseParallelGC</argLine>
+    <!-- These tests do repay the optimizing compiler. They share nothing and use no real time, so they run side by side. -->
+    <argLine>
+      -XX:+UseParallelGC
+      -Djunit.jupiter.execution.parallel.enabled=true
+      -Djunit.jupiter.execution.parallel.mode.default=concurrent
+      -Djunit.jupiter.execution.parallel.config.dynamic.factor=0.5
+    </argLine>
   </properties>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-node</artifactId><version>${project.version}</version></dependency>
