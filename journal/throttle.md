@@ -53,6 +53,9 @@ On a machine that others kept busy, with heaps of 1 GiB:
 - **Only primaries were allowed to upload,** since only they follow a lag. But a group with no primary is refilled from its most advanced
   replica, and one seed in eight hung.
 - **A dead backup counted as advancing** for 2 s, and had its log kept. Its closed link now ends that.
+- **Time spent saving at leisure counted as waiting,** which by arithmetic would have hurried the saves in every cycle of `mix`. It no longer
+  does, and the saves' share of the thread now rises evenly from 3% to 20%, so that they are done before the throttle has a say. The effect on
+  `mix`'s tail was not measured.
 
 ## A relative
 

@@ -15,6 +15,11 @@ final class Backlog {
     private long relievedAt;
     private long lastWaitMillis;
 
+    /** The work has not been hurried until now, so the time that it has taken says nothing. */
+    void forgetWait(long now) {
+        relievedAt = now;
+    }
+
     /** Work that takes longer than was expected, or did the last time, is taken to need as long again. */
     long pace(long bytes, long limit, long expectedMillis, long now) {
         boolean roomy = bytes <= limit / 2;

@@ -22,11 +22,10 @@ final class Snapshots {
 
     private static final long PLAN_EVERY_MILLIS = 50;
 
-    /** While calls keep coming, background work rests this many times as long as it ran. */
-    private static final long REST_FACTOR = 4;
+    /** While calls keep coming, background work gets this share of the thread, or down to the next if nobody waits for it. */
+    private static final double SHARE = 0.2;
 
-    /** And up to this many more if nobody waits for it. */
-    private static final long LEISURELY_REST_FACTOR = 28;
+    private static final double LEISURELY_SHARE = 0.03;
 
     /** A longer step was held up by something else, such as the collector. */
     private static final long LONGEST_COUNTED_STEP_NANOS = 2_000_000;
@@ -225,7 +224,7 @@ final class Snapshots {
         if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
             step(job);
             end = services.clock().nanos();
-            long factor = REST_FACTOR + (long) (leisure * LEISURELY_REST_FACTOR);
+            long factor = Math.round(1 / (SHARE - leisure * (SHARE - LEISURELY_SHARE))) - 1;
             restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
         }
         return leisure == 0 || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.

@@ -94,6 +94,9 @@ final class Throttle {
 
     private long paceForSaves(long now) {
         SavePolicy policy = snapshots.policy;
+        if (!needsSavesSoon && policy.leisure() > 0) {
+            log.forgetWait(now);
+        }
         boolean advancing = snapshots.isAdvancing() && !services.condition().isDiskStalled();
         long millis = SHORTEST_MILLIS + policy.snapshotBytes() / SAVED_BYTES_PER_MILLI;
         long keptBytes = snapshots.oldValueBytes() / KEPT_PER_LOGGED_BYTE;
