@@ -123,6 +123,18 @@ def test_a_task_that_always_raises_aborts_its_set_with_its_error(client):
         tasks.wait()
 
 
+@pytest.mark.parametrize(("name", "size"), [(None, 10), (None, 300_000), ("ada", 10)])
+def test_a_run_returns_the_key_that_it_was_asked_to_get(run, name, size):
+    def body(task):
+        task.map("model").set("last", bytes([task.index]) * size)
+
+    with muster.Client(namespace=run, client_name=name) as client:
+        tasks = client.tasks("t", 3)
+        assert tasks.run(lambda task: (body(task), task.leave()), then_get=("model", "last")) is None
+        assert tasks.run(body, then_get=("model", "last")) == bytes([2]) * size
+        assert tasks.run(body, then_get=("model", "none")) is None
+
+
 def test_a_worker_begins_with_the_tasks_of_its_last_set(client, run):
     with muster.Client(namespace=run) as other:
         other.tasks("level-0", 3).run(muster.Task.leave)

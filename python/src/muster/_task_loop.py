@@ -30,7 +30,7 @@ class Loop:
 
     def __init__(self, worker: Worker, session: Session, blocking: bool) -> None:
         self.blocking = blocking
-        self._worker = worker
+        self.worker = worker
         self._session = session
         self._pid = os.getpid()
         self._program = session.driver().engine.ledger.program
@@ -47,7 +47,7 @@ class Loop:
         last = self._current
         if last is not None and last._state not in ("finished", "failed"):
             raise RuntimeError(f"the next task was asked for before task {last.index} had ended. {FORM}")
-        index = None if last is not None and last._is_last else (yield from self._worker.next_index())
+        index = None if last is not None and last._is_last else (yield from self.worker.next_index())
         if index is None:
             return None
         self._current = Task(index, self)
@@ -70,14 +70,14 @@ class Loop:
             if task._state != "open":
                 raise RuntimeError(f"the loop ended before task {task.index} did, so that is still to do. {FORM}")
             task._state = "finishing" if error is None else "failing"
-            self._worker.begin_ending()
+            self.worker.begin_ending()
         writes, task._writes = list(task._writes), []
         try:
             if error is None:
-                yield from self._worker.finish(writes, claims=goes_on and not task._is_last)
+                yield from self.worker.finish(writes, claims=goes_on and not task._is_last)
             else:
                 # An interrupt or an exit says nothing against the task.
-                yield from self._worker.fail(_describe(error) if isinstance(error, Exception) else None)
+                yield from self.worker.fail(_describe(error) if isinstance(error, Exception) else None)
         finally:
             task._state = "finished" if error is None else "failed"
             self._scope.has_task = False
@@ -89,19 +89,19 @@ class Loop:
         if self._pid != os.getpid():
             return
         self.resume_program()
-        self._renewals.discard(self._worker)
-        self._worker.trail.give_back()
+        self._renewals.discard(self.worker)
+        self.worker.trail.give_back()
         with self._lock:
             if self._current is not None and self._current._state in ("new", "open"):
                 self._current._state = "failed"
-            release = self._worker.release()
+            release = self.worker.release()
         if release is not None:
             with suppress(MusterError, RuntimeError):  # The collector can run this in the middle of another call.
                 yield release
 
     def resume_program(self) -> None:
         """Puts a named client's calls in program order again."""
-        self._program.end_tasks(self._scope, self._worker.wait_operation, self._worker.all_done)
+        self._program.end_tasks(self._scope, self.worker.wait_operation, self.worker.all_done)
 
     def lost_write(self, reason: str) -> None:
         """The task counts without that write, and an error in a pool's thread or a child is easily overlooked."""
@@ -111,7 +111,7 @@ class Loop:
         if not self._has_aborted:
             self._has_aborted = True
             with self._session.spare_driver() as driver, suppress(MusterError):
-                driver.run(self._worker.abort(reason))
+                driver.run(self.worker.abort(reason))
 
     def drive(self, steps: Generator[Request[Any], Any, T]) -> T:
         try:

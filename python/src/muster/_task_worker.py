@@ -45,6 +45,9 @@ class Worker:
         #: What a driver sends to wait for the whole set.
         self.wait_operation = operation("tasks", name, "await", (terms.count_of_tasks,))
         self.trail = trail
+        #: The map and key that it asks to be sent when all tasks are done, and their value in a list if it came.
+        self.final_read: tuple[str, ...] = ()
+        self.final_value: list[Any] | None = None
         self._name = name
         self._terms = terms
         self._options = options._replace(step=None, sequence=0)
@@ -116,10 +119,11 @@ class Worker:
     def _claim(self) -> tuple[object, ...]:
         terms = self._terms
         limits = terms.duplicates, terms.max_attempts, terms.holder, terms.lease_millis, terms.batch
-        return *limits, self._proven, self.trail.hint(terms.batch)
+        return *limits, self._proven, self.trail.hint(terms.batch), *self.final_read
 
     def _take(self, grant: Any) -> None:
-        if grant is None:
+        if grant is None or isinstance(grant, list):
+            self.final_value = grant
             self.all_done = True
         else:
             self._held = tuple(grant.tolist())

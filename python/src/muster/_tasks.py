@@ -7,12 +7,13 @@ from collections.abc import AsyncIterator, Coroutine, Generator, Iterator
 
 from ._engine.request import Request
 from ._handle import Asyncio, Blocking, Form, Handle, given, remote
-from ._objects import SharedObject
+from ._objects import Map, SharedObject
 from ._task import Task
 from ._task_history import Trail
 from ._task_loop import Loop, require_done
 from ._task_worker import Terms, Worker
 from ._typing import TYPE_CHECKING, Any, Callable, cast
+from ._wire.primitives import MAX_NAME_BYTES
 
 if TYPE_CHECKING:
     from typing import overload
@@ -43,16 +44,24 @@ class Tasks(SharedObject[Form]):
         def run(self: Tasks[Blocking], body: Callable[[Task], object]) -> None: ...
         @overload
         def run(self: Tasks[Asyncio], body: Callable[[Task], object]) -> Coroutine[Any, Any, None]: ...
+        @overload
+        def run(self, body: Callable[[Task], object], *, then_get: tuple[str, str]) -> Any: ...
 
-    def run(self, body: Callable[[Task], object]) -> Any:
+    def run(self, body: Callable[[Task], object], *, then_get: tuple[str, str] | None = None) -> Any:
         """Calls `body` for one task after another, until all are done or one calls `leave`.
 
         Returning finishes the task. Raising fails the attempt, drops its writes, and ends the run with that error.
         With an AsyncClient, await the run; it awaits the body.
+
+        Args:
+            then_get: A map's name and a key, whose value the run returns. It comes with the news that all tasks are
+                done, which saves a round trip. A worker that leaves before that gets None.
         """
         if not callable(body):
             raise TypeError(f"run takes a function of a task, not a {type(body).__name__}")
-        return self._run(body) if self._blocking else self._run_async(body)
+        if then_get is not None and not (len(then_get) == 2 and isinstance(then_get, tuple)):
+            raise TypeError(f"then_get is a map's name and a key, not {then_get!r}")
+        return self._run(body, then_get) if self._blocking else self._run_async(body, then_get)
 
     @remote
     def wait(self, *, limit: float | None = None) -> Request[bool]:
@@ -103,8 +112,8 @@ class Tasks(SharedObject[Form]):
         finally:
             await loop.drive_async(loop.close())
 
-    def _run(self, body: Callable[[Task], object]) -> None:
-        loop = self._begin()
+    def _run(self, body: Callable[[Task], object], then_get: tuple[str, str] | None) -> Any:
+        loop = self._begin(then_get)
         try:
             while (task := loop.drive(loop.next())) is not None:
                 loop.enter(task)
@@ -116,9 +125,10 @@ class Tasks(SharedObject[Form]):
                 loop.drive(loop.end(task, None, goes_on=True))
         finally:
             loop.drive(loop.close())
+        return loop.drive(self._final_value(loop, then_get))
 
-    async def _run_async(self, body: Callable[[Task], Any]) -> None:
-        loop = self._begin()
+    async def _run_async(self, body: Callable[[Task], Any], then_get: tuple[str, str] | None) -> Any:
+        loop = self._begin(then_get)
         try:
             while (task := await loop.drive_async(loop.next())) is not None:
                 loop.enter(task)
@@ -131,10 +141,22 @@ class Tasks(SharedObject[Form]):
                 await loop.drive_async(loop.end(task, None, goes_on=True))
         finally:
             await loop.drive_async(loop.close())
+        return await loop.drive_async(self._final_value(loop, then_get))
 
-    def _begin(self) -> Loop:
+    def _final_value(self, loop: Loop, then_get: tuple[str, str] | None) -> Generator[Request[Any], Any, Any]:
+        if loop.worker.final_value is not None:
+            return loop.worker.final_value[0]
+        if then_get is None or not loop.worker.all_done:
+            return None
+        return (yield Map(self, "map", then_get[0])._request("read", "get", then_get[1]))
+
+    def _begin(self, then_get: tuple[str, str] | None = None) -> Loop:
         holder = self._terms.holder or f"{os.uname().nodename}/{os.getpid()}"
         session = cast("Session", self._runner)
         trail = Trail.take(self.name, self._terms.count_of_tasks, session.task_history)
         worker = Worker(self.name, self._terms._replace(holder=holder), self._options, trail)
+        # A named client's read must take its place in its program, so it is always made apart.
+        unnamed = session.driver().engine.settings.client_name is None
+        if then_get and unnamed and all(len(text.encode()) <= MAX_NAME_BYTES for text in then_get):
+            worker.final_read = then_get
         return Loop(worker, session, self._blocking)

@@ -9,6 +9,7 @@ import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.TaskHistory;
 import io.muster.client.engine.TaskLoop;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
 import java.util.ArrayList;
@@ -24,7 +25,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,11 @@ final class TaskWorker {
     private volatile @Nullable CompletableFuture<?> underWay;
     private volatile boolean allDone;
 
+    /** The map and key that it asks to be sent when all tasks are done, and their value in a list if it came. */
+    private List<String> finalRead = List.of();
+
+    private volatile @Nullable List<?> finalValue;
+
     TaskWorker(Caller caller, String name, int count, Tasks.Terms terms) {
         if (caller.chain() != null) {
             throw new IllegalStateException("tasks cannot be run inside a chain");
@@ -71,6 +79,19 @@ final class TaskWorker {
         held = new HeldTasks(caller, name, number, terms.lease());
         trail = caller.engine().taskHistory().take(name, count);
         loop = caller.engine().beginTasks();
+    }
+
+    /** A named client's read must take its place in its program, so it is always made apart. */
+    TaskWorker askingFor(String map, String key) {
+        boolean fits = Stream.of(map, key).allMatch(text -> text.getBytes(UTF_8).length <= Limits.MAX_NAME_BYTES);
+        finalRead = fits && caller.engine().clientName().isEmpty() ? List.of(map, key) : List.of();
+        return this;
+    }
+
+    /** Once it has run. Gives null if it has left before all tasks were done. */
+    CompletableFuture<@Nullable Object> finalValue(Supplier<CompletableFuture<@Nullable Object>> read) {
+        List<?> sent = finalValue;
+        return sent != null ? completedFuture(sent.get(0)) : allDone ? read.get() : completedFuture(null);
     }
 
     void run(Consumer<Task> work) {
@@ -222,11 +243,13 @@ final class TaskWorker {
         long millis = terms.lease().toMillis();
         Collections.addAll(
                 arguments, terms.duplicates(), terms.maxAttempts(), holder, millis, terms.batch(), proven, hint);
+        arguments.addAll(finalRead);
         return arguments.toArray();
     }
 
     private CompletableFuture<@Nullable Task> claimed(@Nullable Object result) {
         if (!(result instanceof long[] tasks)) {
+            finalValue = result instanceof List<?> value ? value : null;
             allDone = true;
             return completedFuture(null);
         }

@@ -84,6 +84,28 @@ public final class Tasks extends SharedObject {
         return new TaskWorker(caller, name(), count, terms).runAsync(work);
     }
 
+    /**
+     * As {@link #run} and then a map's {@code get}, but the value comes with the news that all tasks are done, which
+     * saves a round trip. A worker that leaves before that gets null.
+     */
+    public @Nullable Object runThenGet(String map, String key, Consumer<Task> work) {
+        caller.checkMayBlock();
+        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
+        worker.run(work);
+        return worker.finalValue(() -> CompletableFuture.completedFuture(new SharedMap(caller, map).get(key)))
+                .join();
+    }
+
+    public CompletableFuture<@Nullable Object> runThenGetAsync(
+            String map, String key, Function<Task, ? extends CompletionStage<?>> work) {
+        TaskWorker worker = new TaskWorker(caller, name(), count, terms).askingFor(map, key);
+        CompletableFuture<Void> run = worker.runAsync(work);
+        CompletableFuture<@Nullable Object> value =
+                run.thenCompose(ended -> worker.finalValue(() -> new SharedMap(caller, map).getAsync(key)));
+        value.whenComplete((got, failure) -> run.cancel(false));
+        return value;
+    }
+
     /** Waits until every task is done, and so all their writes have been made, without doing any. */
     public void await() {
         block(this::awaitAsync);

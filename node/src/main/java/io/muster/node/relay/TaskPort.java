@@ -3,11 +3,13 @@ package io.muster.node.relay;
 import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.tasks.DeskPort;
 import io.muster.node.tasks.TaskDesks;
+import io.muster.objects.Results;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,6 +25,7 @@ final class TaskPort implements DeskPort {
     private final TaskDesks desks;
     private final Executor thread;
     private final Deque<Runnable> due = new ArrayDeque<>();
+    private final Deque<Outcome> answers = new ArrayDeque<>();
     private final List<LongSupplier> alarms = new ArrayList<>();
 
     /** Each has one call under way at most, so that a call that waits holds up the freeing of no other's result. */
@@ -31,6 +34,9 @@ final class TaskPort implements DeskPort {
     private long nanosUntilAlarm = Long.MAX_VALUE;
 
     private record Identity(long high, long low, long sequence) {}
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Outcome(long tag, byte[] result) {}
 
     TaskPort(Relay relay, TaskDesks desks, Executor thread) {
         this.relay = relay;
@@ -52,6 +58,24 @@ final class TaskPort implements DeskPort {
     }
 
     void turn() {
+        runWhatIsDue();
+        while (!answers.isEmpty() && relay.writes.hasRoom()) {
+            send(answers.remove());
+        }
+    }
+
+    /** A large answer in a list is a final read, which a client that is behind with its reading makes by itself. */
+    private void send(Outcome answer) {
+        PendingCall call = relay.pending.find(answer.tag);
+        byte[] result = answer.result;
+        boolean leftOut = call != null
+                && result.length >= PendingCall.SMALL_BYTES
+                && result[1] == Values.LIST
+                && !Objects.requireNonNull(call.session).hasRoomFor(result.length);
+        relay.runner.onDeskAnswer(answer.tag, leftOut ? Results.NULL : result);
+    }
+
+    private void runWhatIsDue() {
         while (!alarms.isEmpty() || !due.isEmpty()) {
             nanosUntilAlarm = Long.MAX_VALUE;
             alarms.removeIf(alarm -> {
@@ -70,11 +94,11 @@ final class TaskPort implements DeskPort {
     }
 
     long nanosUntilDue() {
-        return due.isEmpty() ? nanosUntilAlarm : 0;
+        return due.isEmpty() && answers.isEmpty() ? nanosUntilAlarm : 0;
     }
 
     boolean isIdle() {
-        return due.isEmpty() && alarms.isEmpty();
+        return due.isEmpty() && answers.isEmpty() && alarms.isEmpty();
     }
 
     @Override
@@ -94,7 +118,7 @@ final class TaskPort implements DeskPort {
 
     @Override
     public void answer(long tag, byte[] result) {
-        relay.runner.onDeskAnswer(tag, result);
+        answers.add(new Outcome(tag, result));
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
-import io.muster.objects.Results;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
@@ -94,9 +93,10 @@ final class Claims {
         sendSoon(port);
     }
 
-    /** The set has ended. */
-    void end(byte[] result) {
-        WorkerCall.answer(idle, result);
+    /** All tasks are done, which the idle workers and these are told. */
+    void end(DeskPort port, List<WorkerCall> others) {
+        idle.addAll(others);
+        FinalRead.answerDone(port, desk.set.namespace(), idle);
         idle.clear();
         working.clear();
     }
@@ -147,8 +147,7 @@ final class Claims {
         } else if (SetAddress.valueOf(result) instanceof long[] grants) {
             handOut(port, callers, grants);
         } else {
-            WorkerCall.answer(callers, Results.NULL);
-            end(Results.NULL);
+            end(port, callers);
         }
         sendSoon(port);
         desk.sealThoseDue(port, false);
@@ -183,7 +182,7 @@ final class Claims {
             }
             WorkerCall.answer(woken, NO_TASKS);
         } else if (SetAddress.isOk(result)) {
-            end(Results.NULL);
+            end(port, List.of());
         } else if (result[0] != Status.WAIT_LIMIT.code()) {
             WorkerCall.fail(idle, result);
             idle.clear();

@@ -157,8 +157,7 @@ final class Desk {
     synchronized void onEnded(DeskPort port, List<WorkerCall> members, boolean allDone) {
         batchesUnderWay--;
         if (allDone) {
-            WorkerCall.answer(members, Results.NULL);
-            claims.end(Results.NULL);
+            claims.end(port, members);
         } else {
             List<WorkerCall> leaving = new ArrayList<>();
             for (WorkerCall member : members) {

@@ -15,7 +15,7 @@ public interface DeskPort {
     /** Runs the alarm in each turn for as long as it returns how many nanoseconds are left, and not a negative number. */
     void poll(LongSupplier alarm);
 
-    /** Answers a client's call, unless that has ended. */
+    /** Answers a client's call at the end of the turn, unless that has ended. */
     void answer(long tag, byte[] result);
 
     /** Sends the call's client to another node. */

@@ -83,10 +83,9 @@ public final class TaskDesks {
                 default -> finish(key, caller, arguments, in);
             }
         } catch (Refusal e) {
-            port.atEndOfTurn(() -> port.answer(tag, e.result()));
+            port.answer(tag, e.result());
         } catch (MalformedException e) {
-            byte[] result = Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
-            port.atEndOfTurn(() -> port.answer(tag, result));
+            port.answer(tag, Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage()));
         }
     }
 
@@ -150,10 +149,14 @@ public final class TaskDesks {
     private static void readClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
         int start = in.position();
         Claim claim = Claim.read(caller.worker, arguments);
+        int length = in.position() - start;
+        if (in.hasMore()) {
+            caller.finalRead = new FinalRead(arguments.text("MAP"), arguments.text("KEY"));
+        }
         arguments.end();
-        ByteWriter out = new ByteWriter(16 + in.position() - start);
+        ByteWriter out = new ByteWriter(16 + length);
         Values.write(out, caller.worker);
-        caller.claim = out.raw(in.array(), start, in.position() - start).toArray();
+        caller.claim = out.raw(in.array(), start, length).toArray();
         caller.tasksWanted = claim.tasks();
         long[] hint = claim.hint();
         caller.hasMoreToDo = hint == null || hint.length > 0;

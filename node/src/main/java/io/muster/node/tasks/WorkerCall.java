@@ -36,6 +36,9 @@ final class WorkerCall {
 
     int tasksWanted;
 
+    @Nullable
+    FinalRead finalRead;
+
     /** False once it has done all the tasks that it asked for. */
     boolean hasMoreToDo = true;
 

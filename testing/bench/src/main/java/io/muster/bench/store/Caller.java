@@ -49,9 +49,9 @@ public interface Caller extends Merger, AutoCloseable {
         calls.run();
     }
 
-    /** Does tasks until all are done. The work gets a task's number, and where its merges go. */
-    default CompletableFuture<?> runTasks(
-            String name, int count, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
+    /** Does tasks until all are done, and gets the map's key. The work gets a task's number, and where its merges go. */
+    default CompletableFuture<@Nullable Object> runTasks(
+            String name, int count, String map, String key, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
         throw new UnsupportedOperationException("this store has no tasks");
     }
 

@@ -116,9 +116,10 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     }
 
     @Override
-    public CompletableFuture<?> runTasks(
-            String name, int count, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
-        return muster.tasks(name, count).runAsync(task -> work.apply(task.index(), new TaskMerger(task)));
+    public CompletableFuture<@Nullable Object> runTasks(
+            String name, int count, String map, String key, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
+        return muster.tasks(name, count)
+                .runThenGetAsync(map, key, task -> work.apply(task.index(), new TaskMerger(task)));
     }
 
     private record TaskMerger(Task task) implements Merger {

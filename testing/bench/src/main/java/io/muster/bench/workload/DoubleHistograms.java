@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.ContinuousSampler;
 import org.apache.commons.rng.sampling.distribution.ZigguratSampler;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Histograms of gradients: normally distributed, with full mantissas. A sum must be the exact one, rounded once. To work
@@ -67,6 +68,11 @@ final class DoubleHistograms implements HistogramPool {
     @Override
     public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
         return caller.readDoubles(map, key).thenApply(digest::ofBits);
+    }
+
+    @Override
+    public long digestOf(@Nullable Object value) {
+        return digest.ofBits((double[]) value);
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.rng.UniformRandomProvider;
+import org.jspecify.annotations.Nullable;
 
 /** The histograms that a run's workers merge, and what any sum of them must be. Thread-safe. */
 interface HistogramPool {
@@ -28,6 +29,8 @@ interface HistogramPool {
 
     /** An absent key has the digest 0. */
     CompletableFuture<Long> readDigest(Caller caller, String map, String key);
+
+    long digestOf(@Nullable Object value);
 
     /** The digest of a key that each histogram has been merged into this many times. */
     long digestOfSum(long[] times);

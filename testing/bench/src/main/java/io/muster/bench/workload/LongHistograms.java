@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.rng.UniformRandomProvider;
+import org.jspecify.annotations.Nullable;
 
 /** Histograms of counts. The digest of their sum is the sum of their digests. */
 final class LongHistograms implements HistogramPool {
@@ -41,6 +42,11 @@ final class LongHistograms implements HistogramPool {
     @Override
     public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
         return caller.read(map, key).thenApply(digest::of);
+    }
+
+    @Override
+    public long digestOf(@Nullable Object value) {
+        return digest.of((long[]) value);
     }
 
     @Override

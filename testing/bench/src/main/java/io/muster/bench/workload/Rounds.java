@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 class Rounds extends NamedWorkers {
     private final BenchOptions options;
     private final CheckedCounters indices;
-    private final List<String> mapNames;
+    final List<String> mapNames;
 
     /** Real workers encode in processes of their own. Here, a large histogram would hold up a shared I/O thread. */
     final Executor encoders;
@@ -124,12 +124,16 @@ class Rounds extends NamedWorkers {
                     .whenComplete((_, failure) -> completion.completed(options.bytes(), failure));
         }
 
-        void read(Caller reader) {
+        private void read(Caller reader) {
             checkTotal(reader, RoundPlan.BUSIEST_MAP, plan.key(), lockstep.then(this::endRound));
         }
 
         void checkTotal(Caller reader, int map, int key, Completion completion) {
-            pool.readDigest(reader, mapNames.get(map), RoundPlan.KEYS.get(key)).whenComplete((digest, failure) -> {
+            check(pool.readDigest(reader, mapNames.get(map), RoundPlan.KEYS.get(key)), reader, map, key, completion);
+        }
+
+        void check(CompletableFuture<Long> read, Caller reader, int map, int key, Completion completion) {
+            read.whenComplete((digest, failure) -> {
                 if (failure != null || digest == plan.total(map, key)) {
                     completion.completed(options.bytes(), failure);
                     return;
@@ -145,7 +149,7 @@ class Rounds extends NamedWorkers {
             });
         }
 
-        private void endRound() {
+        void endRound() {
             if (round.pastLast() >= 0) {
                 lockstep.workerStopped();
                 return;

@@ -1,5 +1,6 @@
 package io.muster.bench.workload;
 
+import io.muster.bench.check.Completion;
 import io.muster.bench.store.Caller;
 import io.muster.bench.store.Merger;
 import io.muster.bench.workload.Lockstep.Round;
@@ -22,14 +23,19 @@ final class TaskRounds extends Rounds {
         RoundPlan plan = worker.plan;
         plan.next();
         round.whenMayArrive(worker.first, () -> {
-            var done = lockstep.then(() -> {
-                round.next();
-                worker.read(worker.caller);
-            });
-            worker.caller
-                    .runTasks(nameOf(round.number), run.options().workers(), (task, merger) -> work(plan, task, merger))
-                    .whenComplete(
-                            (_, failure) -> done.completed(2 * run.options().bytes(), failure));
+            Completion completion = lockstep.then(worker::endRound);
+            CompletableFuture<Long> digest = worker.caller
+                    .runTasks(
+                            nameOf(round.number),
+                            run.options().workers(),
+                            mapNames.get(RoundPlan.BUSIEST_MAP),
+                            RoundPlan.KEYS.get(plan.key()),
+                            (task, merger) -> work(plan, task, merger))
+                    .thenApply(total -> {
+                        round.next();
+                        return pool.digestOf(total);
+                    });
+            worker.check(digest, worker.caller, RoundPlan.BUSIEST_MAP, plan.key(), completion);
         });
     }
 

@@ -221,6 +221,18 @@ class TaskStoriesTest extends CombiningStory {
     }
 
     @Test
+    void everyWorkerGetsTheFinalTotalWithTheNewsThatAllIsDone() {
+        List<Answer> runs = workers(3, this::clientOnlyOf, a, b, c).stream()
+                .map(worker -> worker.follow(tasksOf(worker, 20).runThenGetAsync(ON_B, "k", task -> {
+                    task.map(ON_B).merge("k", 1);
+                    return CompletableFuture.completedFuture(null);
+                })))
+                .toList();
+        runs.forEach(run -> assertReturns(run, 20L));
+        assertReturns(raw(clientOf(c), "claim", 20, 0, true, 0, "late", 1000, 1, false, null, ON_B, "k"), List.of(20L));
+    }
+
+    @Test
     void inASteadyFleetNineTasksInTenStayWithTheirWorkers() {
         Map<Integer, SimulatedClient> lastWorker = new ConcurrentHashMap<>();
         List<SimulatedClient> workers = workers(4, this::clientOnlyOf, a, b, c);
