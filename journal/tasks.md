@@ -65,6 +65,9 @@ a whole batch sent again, and that made the rest later still: a round took 13.8 
 is late until first attempts have stopped arriving, for a time that grows with the open tasks. Duplicates, resent attempts and first attempts
 go in separate batches. And a second attempt at a task joins the first's batch with no writes, where it used to end that batch.
 
+A count can end a batch only if the node handed out all its tasks. After a node died, each of its workers looked like the last at their
+new homes, and went as a batch of one: with 2,000 workers, such rounds took 5.7 to 7.8 s against a median of 0.4 to 0.7.
+
 The rest of this section was measured on 0.2.0.
 
 300 workers, three of them ten times slower, did six levels of tasks that sleep for 160 to 240 ms. Three runs each:

@@ -128,7 +128,7 @@ def test_a_run_returns_the_key_that_it_was_asked_to_get(run, name, size):
     def body(task):
         task.map("model").set("last", bytes([task.index]) * size)
 
-    with muster.Client(namespace=run, client_name=name) as client:
+    with muster.Client(namespace=run, name=name) as client:
         tasks = client.tasks("t", 3)
         assert tasks.run(lambda task: (body(task), task.leave()), then_get=("model", "last")) is None
         assert tasks.run(body, then_get=("model", "last")) == bytes([2]) * size

@@ -26,6 +26,9 @@ final class AttemptBatch {
 
     boolean sealed;
 
+    /** Whether a member got its task through another node, so that the desk cannot count how many more will come. */
+    boolean hasStrangers;
+
     /** Whether a member could be doing another task. */
     boolean hurried;
 

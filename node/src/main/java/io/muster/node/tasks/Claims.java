@@ -62,6 +62,10 @@ final class Claims {
         return exhausted;
     }
 
+    boolean expects(long worker) {
+        return working.containsKey(worker);
+    }
+
     boolean expectsAttempts() {
         return !working.isEmpty() || !queued.isEmpty() || callsUnderWay > 0;
     }

@@ -62,7 +62,9 @@ final class Desk {
         AttemptBatch batch;
         boolean counts;
         synchronized (this) {
+            boolean expected = claims.expects(caller.worker);
             batch = batchFor(caller);
+            batch.hasStrangers |= !expected;
             counts = batch.add(caller, usedAt);
             batch.adding++;
         }
@@ -114,7 +116,7 @@ final class Desk {
     }
 
     private boolean isComplete(AttemptBatch batch) {
-        return !claims.expectsAttempts()
+        return (!claims.expectsAttempts() && !batch.hasStrangers)
                 || batch.members.size() >= MOST_MEMBERS
                 || batch.piles.size() >= MOST_PILES
                 || node.isCrowded();

@@ -221,6 +221,18 @@ class TaskStoriesTest extends CombiningStory {
     }
 
     @Test
+    void attemptsThatComeFromADeadNodeAreStillGathered() {
+        List<SimulatedClient> workers = workers(40, this::clientOnlyOf, b);
+        SimulatedClient before = clientOnlyOf(c);
+        IntStream.range(0, 40).forEach(worker -> claim(before, 40, worker));
+        c.crash();
+        assertAllSucceed(together(() -> IntStream.range(0, 40)
+                .mapToObj(worker -> raw(workers.get(worker), "finish", 40, worker, worker, merging(1)))
+                .toList()));
+        assertThat(timesReached(Moment.BATCH_DECIDED)).as("on two replicas").isBetween(2L, 6L);
+    }
+
+    @Test
     void everyWorkerGetsTheFinalTotalWithTheNewsThatAllIsDone() {
         List<Answer> runs = workers(3, this::clientOnlyOf, a, b, c).stream()
                 .map(worker -> worker.follow(tasksOf(worker, 20).runThenGetAsync(ON_B, "k", task -> {
