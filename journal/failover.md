@@ -140,7 +140,7 @@ sets off the same traps as a kill.
 ## Leaving a silent node
 
 A silent primary's groups had new primaries after about 320 ms, but its clients stayed for 450, so they set the worst wait. They now follow
-the backups' rule: 340 ms for a node that has answered each ping within 50 ms for a minute, and otherwise 450. A wrong guess costs a handshake.
+the backups' rule: 340 ms for a node that has answered each ping within 50 ms for 5 s, and otherwise 450. A wrong guess costs a handshake.
 A ping that waits behind an upload counts as late, which a test of slow uploads showed us.
 
 Nothing was changed for a killed primary or a rolling restart. One idea was left untried: a dying process closes its sockets from the last to the first,

@@ -17,7 +17,7 @@ _PATIENCE = 0.45
 #: For a node that has answered every ping promptly of late. By then its own groups have elected other primaries.
 _SHORT_PATIENCE = 0.34
 _PROMPT = 0.05
-_LATENESS_REMEMBERED = 60.0
+_LATENESS_REMEMBERED = 5.0
 #: A node that has no stand-in gets this many times the usual patience.
 _LENIENCE = 4
 _AFTER_OWN_PAUSE = 0.15

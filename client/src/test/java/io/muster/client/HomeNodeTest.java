@@ -148,6 +148,18 @@ class HomeNodeTest {
     }
 
     @Test
+    void aNodeThatHasJustBeenLateGets450Millis() {
+        Connection home = waitOn(muster);
+        cluster.silent.add(home.address);
+        cluster.run(300);
+        home.listener.progressed();
+        cluster.run(449);
+        assertThat(home.closed).isFalse();
+        cluster.run(1);
+        assertThat(home.closed).isTrue();
+    }
+
+    @Test
     void aSlowUploadCountsAsLife() {
         Connection home = waitOn(muster);
         home.congested = true;

@@ -21,7 +21,7 @@ final class Silence {
     private static final long SHORT_PATIENCE = 340 * MILLIS;
 
     private static final long PROMPT = 50 * MILLIS;
-    private static final long LATENESS_REMEMBERED = 60 * SECONDS;
+    private static final long LATENESS_REMEMBERED = 5 * SECONDS;
     private static final long AFTER_OWN_PAUSE = 150 * MILLIS;
     private static final long ALARM_FORGOTTEN_AFTER = 5 * SECONDS;
     private static final int MAX_ALARMS = 5;
