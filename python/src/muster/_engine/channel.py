@@ -128,8 +128,7 @@ class Channel:
 
     def _dispatch(self, frame: memoryview, now: float) -> None:
         keeper, sender = self.keeper, self._sender
-        reader = Reader(frame)
-        frame_type = reader.byte()
+        frame_type, reader = frame[0], Reader(frame, 1)
         try:
             if frame_type != frames.GOODBYE and (frame_type == frames.WELCOME) != (self.id is None):
                 raise MalformedError(f"a frame of type {frame_type} is out of place")

@@ -46,7 +46,7 @@ class Receipts:
             return
         # All who waited share one copy of these, which is not worth a call from each in every round.
         urgent = result_bytes >= _URGENT_BYTES and not call.is_repeatable()
-        added = _Receipt(frames.split(call.operation)[0], call.id, call.sequence, urgent)
+        added = _Receipt(frames.target_of(call.operation), call.id, call.sequence, urgent)
         unsent = [receipt for receipt in self.owed if receipt.call is None]
         for older in unsent:
             if older.id is added.id and older.sequence < added.sequence and older.target == added.target:

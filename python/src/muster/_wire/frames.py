@@ -52,7 +52,7 @@ def hello(token: str) -> bytes:
 
 
 def header(flags: int, namespace: int, wait_limit_millis: int, identity: bytes) -> bytes:
-    return b"".join((BYTE[flags], varint(namespace), varint(wait_limit_millis + 1), identity))
+    return BYTE[flags] + varint(namespace) + varint(wait_limit_millis + 1) + identity
 
 
 def call_head(request_id: int, call_header: bytes, operation_bytes: int) -> bytes:
@@ -62,11 +62,10 @@ def call_head(request_id: int, call_header: bytes, operation_bytes: int) -> byte
 
 def chain(request_id: int, calls: list[tuple[bytes, bytes, bool]]) -> tuple[bytes, bytes]:
     """The start of a chain's frame and the rest, given each call's header, operation and `beside_next`."""
-    rest = b"".join(
-        part
-        for header, operation, beside_next in calls
-        for part in ((len(header) + len(operation) | beside_next << 31).to_bytes(4, "little"), header, operation)
-    )
+    parts: list[bytes] = []
+    for header, operation, beside_next in calls:
+        parts += (len(header) + len(operation) | beside_next << 31).to_bytes(4, "little"), header, operation
+    rest = b"".join(parts)
     return frame(CHAIN, varint(request_id), len(rest)), rest
 
 
@@ -81,19 +80,28 @@ def position(floor: int, sequence: int, ordinal: int, count: int, repeat: int, a
 
 
 def target(type_name: str, object_name: str) -> bytes:
-    return name("a type's name", type_name) + name("an object's name", object_name)
+    # What is not text may not be hashable, and must get the error that says so.
+    encode = _target if type(type_name) is type(object_name) is str else _target.__wrapped__
+    return encode(type_name, object_name)
 
 
 def operation(encoded_target: bytes, method: str, arguments: tuple[object, ...]) -> bytes:
     return values.encode(arguments, encoded_target + _method_name(method))
 
 
+def target_of(encoded_operation: bytes) -> bytes:
+    reader = Reader(encoded_operation)
+    reader.raw(reader.varint())
+    reader.raw(reader.varint())
+    return encoded_operation[: reader.position]
+
+
 def split(encoded_operation: bytes) -> tuple[bytes, bytes]:
     """Its target and its arguments, both encoded."""
-    reader = Reader(encoded_operation)
-    type_name, object_name, method = (bytes(reader.raw(reader.varint())) for _ in range(3))
-    encoded_target = varint(len(type_name)) + type_name + varint(len(object_name)) + object_name
-    return encoded_target, encoded_operation[len(encoded_target) + len(varint(len(method))) + len(method) :]
+    encoded_target = target_of(encoded_operation)
+    reader = Reader(encoded_operation, len(encoded_target))
+    reader.raw(reader.varint())
+    return encoded_target, encoded_operation[reader.position :]
 
 
 def describe(encoded_operation: bytes) -> str:
@@ -119,12 +127,17 @@ def read_welcome(reader: Reader) -> Welcome:
 
 def read_result(reader: Reader, numpy: Any) -> Result:
     code = reader.byte()
+    if not code:
+        value = values.read(reader, numpy)
+        return Result(Status.OK, value, values.read(reader, None) if reader.has_more() else None)
     if code not in _STATUSES:
         raise MalformedError(f"unknown status {code}")
-    if code:
-        return Result(_STATUSES[code], reader.rest_as_text())
-    value = values.read(reader, numpy)
-    return Result(Status.OK, value, values.read(reader, None) if reader.has_more() else None)
+    return Result(_STATUSES[code], reader.rest_as_text())
+
+
+@lru_cache(maxsize=1024)
+def _target(type_name: str, object_name: str) -> bytes:
+    return name("a type's name", type_name) + name("an object's name", object_name)
 
 
 @lru_cache(maxsize=256)

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from functools import lru_cache
+
 from .._errors import DidNotHappenError, Status
 from .._typing import Union
 
@@ -21,6 +23,7 @@ class MalformedError(Exception):
     """The bytes are not Muster's protocol."""
 
 
+@lru_cache(maxsize=1024)  # Most numbers recur, and a hit runs no Python.
 def varint(value: int) -> bytes:
     if value < 0x80:
         return BYTE[value]
@@ -61,37 +64,44 @@ def check_size(what: str, size: int, limit: int) -> None:
 class Reader:
     """Reads one frame without copying it. Reading past its end raises MalformedError."""
 
-    __slots__ = ("_data", "_position")
+    __slots__ = ("_data", "position")
 
-    def __init__(self, data: Bytes) -> None:
+    def __init__(self, data: Bytes, position: int = 0) -> None:
         self._data = memoryview(data)
-        self._position = 0
+        self.position = position
 
     def has_more(self) -> bool:
-        return self._position < len(self._data)
+        return self.position < len(self._data)
 
     def byte(self) -> int:
-        position = self._position
-        self._position = position + 1
+        position = self.position
+        self.position = position + 1
         try:
             return self._data[position]
         except IndexError:
             raise MalformedError("a frame ends too soon") from None
 
     def varint(self) -> int:
-        data, position = self._data, self._position
-        value = shift = 0
-        for group in data[position : position + 10]:
-            value |= (group & 0x7F) << shift
-            shift += 7
-            if group < 0x80:
-                self._position = position + shift // 7
+        data, position = self._data, self.position
+        try:
+            value = data[position]
+            if value < 0x80:
+                self.position = position + 1
                 return value
+            for shift in (7, 14, 21, 28, 35, 42, 49, 56, 63):
+                position += 1
+                group = data[position]
+                value += group - 1 << shift  # The 1 cancels the last group's top bit.
+                if group < 0x80:
+                    self.position = position + 1
+                    return value
+        except IndexError:
+            pass
         raise MalformedError("a varint does not end")
 
     def raw(self, count: int) -> memoryview:
-        start = self._position
-        end = self._position = start + count
+        start = self.position
+        end = self.position = start + count
         if end > len(self._data):
             raise MalformedError(f"needed {count} bytes, but {len(self._data) - start} are left")
         return self._data[start:end]
@@ -100,4 +110,4 @@ class Reader:
         return str(self.raw(self.varint()), "utf-8", "replace")
 
     def rest_as_text(self) -> str:
-        return str(self._data[self._position :], "utf-8", "replace")
+        return str(self._data[self.position :], "utf-8", "replace")

@@ -154,7 +154,10 @@ def _write_packed(parts: list[Bytes], value: Any) -> None:
 
 
 def _narrow_numpy(vector: Any) -> Any:
-    low, high = (int(vector.min()), int(vector.max())) if vector.size else (0, 0)
+    # Every width's limit is a power of two, so one pass tells as much as the largest element, unless one is negative.
+    low, high = 0, int(sys.modules["numpy"].bitwise_or.reduce(vector, None))
+    if high < 0:
+        low, high = int(vector.min()), int(vector.max())
     for width, letter in _PACKED_LETTER_BY_WIDTH.items():
         least = 0 if width == 1 else -(1 << 8 * width - 1)
         if least <= low and high < least + (1 << 8 * width):

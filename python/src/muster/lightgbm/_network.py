@@ -67,7 +67,8 @@ class Network:
         try:
             if not self.failed and size:
                 elements = self._types.get(reducer[0]) or self._type_summed_by(reducer[0], width)
-                total = self._rounds.sum(numpy.frombuffer(ctypes.string_at(source, size), elements))
+                in_place = memoryview((ctypes.c_char * size).from_address(source))
+                total = self._rounds.sum(numpy.frombuffer(in_place, elements))
                 # LightGBM writes its proposal here next, and would send what it leaves of the histogram with it.
                 ctypes.memset(source, 0, min(size, self._proposal_bytes))
                 self._histogram_at = source
