@@ -41,7 +41,7 @@ final class Images {
         if (open != null) {
             open.beforeChange(namespace, item);
         }
-        if (changes != null && item instanceof StoredObject) {
+        if (changes != null && item.isObject()) {
             changes.count(item.name);
         }
     }

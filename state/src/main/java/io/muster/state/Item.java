@@ -18,6 +18,10 @@ abstract class Item {
         return Names.equal(name, bytes, offset, length);
     }
 
+    boolean isObject() {
+        return false;
+    }
+
     /** An estimate of the heap held, in constant time. */
     abstract long bytes();
 

@@ -25,6 +25,11 @@ final class StoredObject extends Item {
     }
 
     @Override
+    boolean isObject() {
+        return true;
+    }
+
+    @Override
     long bytes() {
         return OVERHEAD_BYTES + name.length + live.bytes();
     }

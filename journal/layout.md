@@ -1,0 +1,43 @@
+# The layout of the code and the manual
+
+## The problem
+
+At 0.2.0, a quarter of the shipped jar was test tooling. `state` had 71 classes in one package, 17 pairs of packages imported
+each other, and 44 class names were used twice or more. Many names were private words, such as `Postbox`, `Seat` and `Testimony`.
+The manual had 37,756 words, and its first example waited for 6,000 parties.
+
+## Two jars
+
+`muster-tools.jar` holds only what `muster.jar` lacks (1.1 MB), and the launcher adds it for `bench`, `simulate`, `faults` and help.
+A second full jar would have been simpler to start, but adds 32 MB to the archive.
+
+The simulated disk could not follow the other tools under `testing/`. Storage's own crash tests use it, and it implements
+storage's `Disk`, so a module of its own would be a cycle for Maven. A test jar would break the launcher's build, which
+skips tests. It stays in `storage`, and the two jars' filters put it with the tools.
+
+## Packages
+
+The moves were made in one step by a throwaway program that used the compiler's own resolution of names. It had a table of
+classes by concept, and listed the imports that ran against the table's order. There were only about 20, nearly all a constant or
+a helper on the wrong side, and each was mended by hand first. `PackageRulesTest` keeps the result.
+
+The price is that about 700 classes and members became public, since Java has no visibility between package and public.
+
+Three things did not divide:
+
+- Snapshots stay with the replicas in `node.replica`. Each calls the other in many places, and an interface would only hide that.
+- The client's engine makes the exceptions that users import from `io.muster.client`. Moving them would break every program, so
+  the check allows them and `Namespace`.
+- Most code for old formats is a branch inside the reader of the current one, so `compat` has only what stands alone.
+
+## The manual
+
+The Java and Python pages had stated the rules for failures, reruns and chains twice, and now share `calls.md`. Figures of earlier
+versions went to [measurements](measurements.md). The pages on the simulator, the workloads, the fault scenarios and the forest,
+about 4,500 words, moved beside their code. The rest was rewritten.
+
+## The tests' time
+
+To share test classes among processes, Maven must load them, which it cannot do on a JDK older than the code. So on such a JDK the
+tests on real processes ran one at a time. They now run as threads of one process there. Building modules in parallel gains
+little, because they form a chain. The simulator's tests were the longest link, and now run side by side.
