@@ -143,5 +143,6 @@ A silent primary's groups had new primaries after about 320 ms, but its clients 
 the backups' rule: 340 ms for a node that has answered each ping within 50 ms for 5 s, and otherwise 450. A wrong guess costs a handshake.
 A ping that waits behind an upload counts as late, which a test of slow uploads showed us.
 
-Nothing was changed for a killed primary or a rolling restart. One idea was left untried: a dying process closes its sockets from the last to the first,
+Nothing was changed for a killed primary or a rolling restart. In the simulator no call waits over 25 ms in a rolling restart, a join,
+a drain or a split (`PlannedWaitsTest`), so what real nodes add is pauses and cold code, and no timer of ours. One idea was left untried: a dying process closes its sockets from the last to the first,
 so links to peers with high descriptors would start the election up to 40 ms sooner. [Ways between nodes](ways.md) has broken and stalled links.

@@ -142,6 +142,6 @@ senders then moved about one group a second: an hour in all.
 
 `GrowthTest -Dnodes=850` was healthy after 62 simulated seconds, with 49 replicas on a founder at most. The last stage took 27 s of that.
 Stages were then of any size, and 100 nodes showed the flaw: founders kept two groups where the others got one, and so had 192 to send in the
-next stage. A stage's size now divides the groups evenly. The simulator charges nothing for computing, so real machines will be slower.
+next stage. A stage's size now divides the groups evenly, and the 850 take 50 s. The simulator charges nothing for computing, so real machines will be slower.
 
 Each stage copies most of the data again, but the first stage's senders set the pace as before. Up to 48 nodes there is one stage, as there was.
