@@ -96,6 +96,10 @@ public final class Group {
         return appliedIndex;
     }
 
+    public long commitIndex() {
+        return replica.commit();
+    }
+
     public boolean hasState() {
         return state != null;
     }

@@ -21,6 +21,7 @@ final class Audit {
 
     private final Map<List<Long>, EntryId> firstOfTerm = new HashMap<>();
     private final Map<Integer, Long> answeredThrough = new HashMap<>();
+    private final Map<Integer, Long> checkedThrough = new HashMap<>();
 
     record EntryId(int group, long index, long term) {}
 
@@ -48,11 +49,23 @@ final class Audit {
         firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
     }
 
+    /** Entries that wait their turn are checked when they commit, as the voters and the primary may change meanwhile. */
+    void committedAhead(ReplicaReport primary, long commit) {
+        EntryId id = new EntryId(primary.group(), commit, primary.term());
+        if (commit > checkedThrough.getOrDefault(id.group, 0L) && entries.containsKey(id)) {
+            requireMajority(id, primary);
+            checkedThrough.put(id.group, commit);
+        }
+    }
+
     /** P1 at its source. The history would show a breach only if power failed within the next millisecond. */
     void applying(ReplicaReport primary) {
         EntryId id = new EntryId(primary.group(), primary.appliedIndex(), primary.term());
         boolean firstTime = id.index > answeredThrough.getOrDefault(id.group, 0L);
         answeredThrough.merge(id.group, id.index, Math::max);
+        if (id.index <= checkedThrough.getOrDefault(id.group, 0L)) {
+            return;
+        }
         if (entries.containsKey(id)) {
             requireMajority(id, primary);
         } else if (firstTime) {

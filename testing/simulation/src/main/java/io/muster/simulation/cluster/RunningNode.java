@@ -144,6 +144,10 @@ public final class RunningNode {
                     machine.audit().applying(replica.report());
                 }
             }
+            if (replica.commitIndex() > replica.appliedIndex()
+                    && replica.report().primary() == node.id()) {
+                machine.audit().committedAhead(replica.report(), replica.commitIndex());
+            }
         }
     }
 
