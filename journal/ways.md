@@ -1,6 +1,6 @@
 # Ways between nodes: a tree for every size, and probes before any change
 
-Figures are counts and times from the simulator, which has no bandwidth and no cold code. None of this has been run on many machines.
+Figures are counts and times from the simulator, which has no bandwidth and no cold code. None of this has been run on separate machines.
 
 ## The problem
 
@@ -58,6 +58,9 @@ The longest round of 16 nodes, above its normal time (`RoundWaitsTest`):
 
 With half of the merges on four maps instead of 32, the first two rows took 667 and 678 ms through junctions. A dead junction is found
 by each node only when a call goes that way, which can be a step later than the failover.
+
+Nine real nodes on one busy machine, built to use junctions always, ran `round` with 180 workers and 64 KiB of doubles. The median round took
+121 ms, and the longest 567, while one node was frozen for 4 s and another killed. No call failed or was wrong.
 
 ## Stalled connections
 
