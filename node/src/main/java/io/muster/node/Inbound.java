@@ -28,7 +28,7 @@ record Inbound(
         Router router,
         Relays relays,
         ResultCache results,
-        CombiningStage combining,
+        JunctionCombiner combining,
         Housekeeper housekeeper) {
     /** Calls need no handshake: whichever process sends one, only the group's true primary can run it. */
     void receive(int peer, String address, byte[] packet) {
@@ -64,7 +64,7 @@ record Inbound(
             case CALLS -> {
                 ticker.noteInput();
                 junctions.noteRequest(peer, way);
-                combining.accept(peer, CallSection.read(in));
+                groups.onCalls(peer, CallSection.read(in));
             }
             case REPLIES -> {
                 int relay = in.natural();

@@ -65,7 +65,7 @@ public final class Node {
     private final HomeCombiner homeCombiner;
     private final TaskDesks taskDesks;
     private final LooseEnds looseEnds;
-    private final CombiningStage combining;
+    private final JunctionCombiner combining;
     private final Router router;
     private final Home home;
     private final SystemCalls systemCalls;
@@ -120,15 +120,15 @@ public final class Node {
                 postbox,
                 condition,
                 new MemoryBudget(settings),
+                counters,
                 this::map));
         epochs = new Epochs(
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         peers.useHeader(epochs);
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
         taskDesks = new TaskDesks(clock::nanos, settings.combiningBytes());
-        combining = new CombiningStage(
-                id, clock, groups, junctions, outside.store(), counters, settings.combiningBytes() / 2);
-        router = new Router(id, map(), clock, peers, junctions, relays, combining, settings.timing());
+        combining = new JunctionCombiner(clock, junctions, counters, settings.combiningBytes() / 2);
+        router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
         reception = new Reception(id, this::map, clock, groups, condition, relays);
         home = new RelayHome(
                 id, this::map, clock, reception, outside.nodeThread(), ticker, router, this::answerOwnCall);

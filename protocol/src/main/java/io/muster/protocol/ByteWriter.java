@@ -50,6 +50,16 @@ public final class ByteWriter {
         size = 0;
     }
 
+    /** Grows the array now, so that about so many more bytes are not copied again as they are written. */
+    public void makeRoom(int count) {
+        size = reserve(count);
+    }
+
+    /** Forgets what was written after so many bytes. */
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
     public byte[] toArray() {
         return Arrays.copyOf(bytes, size);
     }

@@ -38,6 +38,10 @@ public final class Recombiner {
         return window.isOverfull();
     }
 
+    public long bytes() {
+        return window.heldBytes();
+    }
+
     public boolean isEmpty() {
         return opened.isEmpty();
     }
@@ -59,13 +63,17 @@ public final class Recombiner {
         return isEmpty() ? Long.MAX_VALUE : window.nanosLeft(opened.getFirst().openedAt, nanoClock.getAsLong());
     }
 
-    /** Writes the oldest call's envelope, and returns its route. */
+    /** Writes the oldest call's envelope, and returns its route. One that is too large is dropped, and its parts come again apart. */
     public long takeNext(ByteWriter out) {
         OpenCall oldest = opened.removeFirst();
         open.remove(oldest.target, oldest);
+        out.makeRoom(oldest.bytes());
         int begun = Envelopes.beginCombined(out);
         oldest.take(out);
         Envelopes.end(out, begun);
+        if (out.size() - begun > CombinedView.MAX_BYTES) {
+            out.truncate(begun);
+        }
         return (Long) oldest.target.route;
     }
 

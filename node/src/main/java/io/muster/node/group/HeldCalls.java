@@ -56,6 +56,10 @@ final class HeldCalls {
         return small.bytes + bulk.bytes;
     }
 
+    boolean holdsBulk() {
+        return bulk.bytes > 0;
+    }
+
     boolean hasRoomFor(int length) {
         return lineFor(length).bytes / LONGEST_WAIT_MILLIS <= pace;
     }

@@ -1,9 +1,12 @@
 package io.muster.node.group;
 
+import io.muster.node.PathEvent;
 import io.muster.node.combine.CombinedView;
+import io.muster.node.combine.Recombiner;
 import io.muster.node.link.NodeClock;
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.OwnCall;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
@@ -27,6 +30,11 @@ final class Primary {
 
     private static final int PIECES_IN_FLIGHT = 4;
 
+    /** A batch takes this part of the totals that wait, so that most stay open for the nodes that are still sending. */
+    private static final int TOTALS_PARTS = 4;
+
+    private static final int LEAST_TOTALS_BYTES = 128 << 10;
+
     /** Audits read the whole state, so they come more rarely on a node that holds much. */
     private static final long AUDITED_BYTES_PER_MILLI = 5_000;
 
@@ -45,6 +53,9 @@ final class Primary {
     private final Envelope retry = new Envelope();
     private final Batch gathered = new Batch();
     private final BulkCalls bulk = new BulkCalls();
+
+    /** Combined calls go on being added up for as long as the log is busy, and no longer. */
+    private final Recombiner totals;
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
@@ -67,6 +78,7 @@ final class Primary {
         this.services = services;
         this.group = group;
         this.leader = leader;
+        totals = new Recombiner(services.clock()::nanos, Long.MAX_VALUE);
         lastProposalAt = services.clock().now();
         nextAuditAt = lastProposalAt
                 + services.random().nextLong(services.settings().auditMillis())
@@ -74,7 +86,12 @@ final class Primary {
     }
 
     boolean hasWork() {
-        return !gathered.isEmpty() || !reads.isEmpty() || held.bytes() > 0 || !bulk.isEmpty() || !retries.isEmpty();
+        return !gathered.isEmpty()
+                || !reads.isEmpty()
+                || held.bytes() > 0
+                || !bulk.isEmpty()
+                || !retries.isEmpty()
+                || !totals.isEmpty();
     }
 
     /** The bytes of reads are kept, and must not change. */
@@ -86,6 +103,8 @@ final class Primary {
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             held.add(bytes, offset, length);
+        } else if (kind == Envelopes.Kind.COMBINED && !busy) {
+            services.counters().add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, totals.add(0, bytes, offset, length));
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
             retries.add(new BulkCalls.Run(bytes, offset, length));
             readBytes += length;
@@ -102,8 +121,13 @@ final class Primary {
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
             batchEnds.dequeueLong();
         }
-        if (!gathered.isEmpty() && leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
-            proposeGathered();
+        if (leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
+            if (!totals.isEmpty() && bulk.isEmpty() && !held.holdsBulk()) {
+                gatherTotals();
+            }
+            if (!gathered.isEmpty()) {
+                proposeGathered();
+            }
         }
         while (!bulk.isEmpty() && leader.acceptsProposals() && hasRoomForBulk()) {
             bulk.takeNext(services.settings().pieceBytes(), this::proposeBulk);
@@ -201,7 +225,7 @@ final class Primary {
 
     /** The calls that have been taken and not yet applied. */
     long queuedBytes() {
-        return held.bytes() + bulk.bytes() + gathered.bytes() + readBytes + unappliedBytes();
+        return totals.bytes() + held.bytes() + bulk.bytes() + gathered.bytes() + readBytes + unappliedBytes();
     }
 
     private long unappliedBytes() {
@@ -231,6 +255,19 @@ final class Primary {
     Room room() {
         long heardSince = services.clock().now() - services.settings().timing().electionMillis();
         return offers.least(group.offer.room(), group.replica, heardSince);
+    }
+
+    /** Each run becomes an entry, which is applied in one go. */
+    private void gatherTotals() {
+        long wanted = Math.max(LEAST_TOTALS_BYTES, totals.bytes() / TOTALS_PARTS);
+        for (long taken = 0; taken < wanted && !totals.isEmpty(); ) {
+            ByteWriter run = new ByteWriter();
+            while (run.size() < Batch.ENTRY_BYTES && !totals.isEmpty()) {
+                totals.takeNext(run);
+            }
+            held.add(run.array(), 0, run.size());
+            taken += run.size();
+        }
     }
 
     /** A large run would be proposed at once anyway, so it is spared the copy. */

@@ -1,6 +1,7 @@
 package io.muster.node.group;
 
 import io.muster.node.NodeSettings;
+import io.muster.node.PathCounters;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
@@ -27,4 +28,5 @@ public record Services(
         Replies replies,
         Condition condition,
         MemoryBudget memory,
+        PathCounters counters,
         Supplier<ClusterMap> map) {}
