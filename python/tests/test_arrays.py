@@ -97,7 +97,7 @@ def test_a_value_that_would_come_back_different_is_refused_by_name(value, name):
     assert refusal.value.status == Status.BAD_ARGUMENT
 
 
-@pytest.mark.parametrize("shape", [(2 << 20) + 1, (2048, 1025), (0, 1 << 40)], ids=str)
+@pytest.mark.parametrize("shape", [(16 << 20) + 1, (16384, 1025), (0, 1 << 40)], ids=str)
 def test_an_array_over_the_limit_is_refused(shape):
     with fails_with(DidNotHappenError, Status.TOO_LARGE):
         values.encode([numpy.zeros(shape, bool)])

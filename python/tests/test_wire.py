@@ -149,7 +149,7 @@ def test_a_value_that_would_not_survive_is_refused(value):
         values.encode([value])
 
 
-@pytest.mark.parametrize("value", [bytes(17 << 20), numpy.zeros((2 << 20) + 1, "bool")], ids=["bytes", "vector"])
+@pytest.mark.parametrize("value", [bytes(65 << 20), numpy.zeros((16 << 20) + 1, "bool")], ids=["bytes", "vector"])
 def test_a_value_over_the_limit_is_refused(value):
     with fails_with(DidNotHappenError, Status.TOO_LARGE):
         values.encode([value])

@@ -13,7 +13,7 @@ ON_LEASE = ("renew", "release")
 
 _READS = {
     "counter": ["get"],
-    "map": ["get", "size", "all", "page"],
+    "map": ["get", "size", "all", "page", "keys"],
     "latch": ["count"],
     "barrier": ["status"],
     "allreduce": ["status"],

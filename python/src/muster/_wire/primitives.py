@@ -9,10 +9,11 @@ from .._typing import Union
 
 Bytes = Union[bytes, bytearray, memoryview]
 
-MAX_PAYLOAD_BYTES = (16 << 20) + (64 << 10)
+MAX_PAYLOAD_BYTES = (64 << 20) + (64 << 10)
 MAX_FRAME_BYTES = MAX_PAYLOAD_BYTES + (8 << 10)
 MAX_NAME_BYTES = 1024
-MAX_VECTOR_LENGTH = 2 << 20
+MAX_VECTOR_LENGTH = 8 << 20
+MAX_NARROW_ARRAY_LENGTH = 16 << 20
 MAX_NESTING = 32
 MAX_CHAIN_CALLS = 1024
 

@@ -7,7 +7,17 @@ from array import array
 from math import prod
 
 from .._typing import Any, NamedTuple
-from .primitives import BYTE, MAX_VECTOR_LENGTH, Bytes, MalformedError, Reader, bad_argument, check_size, varint
+from .primitives import (
+    BYTE,
+    MAX_NARROW_ARRAY_LENGTH,
+    MAX_VECTOR_LENGTH,
+    Bytes,
+    MalformedError,
+    Reader,
+    bad_argument,
+    check_size,
+    varint,
+)
 
 if sys.byteorder != "little":
     raise ImportError("muster needs a little-endian machine")
@@ -74,7 +84,7 @@ def write_layout(parts: list[Bytes], element_type: int, shape: tuple[int, ...]) 
 def read_layout(reader: Reader) -> tuple[int, tuple[int, ...]]:
     element_type = reader.byte()
     shape = tuple(reader.varint() for _ in range(reader.byte()))
-    if element_type > FLOAT64 or len(shape) > _MAX_DIMENSIONS or _extent(shape) > MAX_VECTOR_LENGTH:
+    if element_type > FLOAT64 or len(shape) > _MAX_DIMENSIONS or _extent(shape) > _max_length(_WIDTHS[element_type]):
         raise MalformedError(f"no array has the type {element_type} and the shape {shape}")
     return element_type, shape
 
@@ -133,8 +143,12 @@ def _letter_and_shape(value: Any) -> tuple[str, tuple[int, ...]]:
         way = "array.filled(0)" if hasattr(value, "mask") else "numpy.asarray(array)"
         raise bad_argument(f"a {type(value).__name__} would come back as a plain array: send {way}")
     check_size("an array's number of dimensions", len(shape), _MAX_DIMENSIONS)
-    check_size("a vector's length", _extent(shape), MAX_VECTOR_LENGTH)
+    check_size("a vector's length", _extent(shape), _max_length(value.itemsize))
     return letter, shape
+
+
+def _max_length(width: int) -> int:
+    return MAX_VECTOR_LENGTH if width == 8 else MAX_NARROW_ARRAY_LENGTH
 
 
 def _extent(shape: tuple[int, ...]) -> int:

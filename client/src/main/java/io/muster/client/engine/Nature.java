@@ -28,6 +28,7 @@ enum Nature {
                     "map size",
                     "map all",
                     "map page",
+                    "map keys",
                     "latch count",
                     "barrier status",
                     "allreduce status",

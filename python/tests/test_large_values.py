@@ -1,0 +1,33 @@
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy
+
+import muster
+
+
+def test_a_read_gets_one_version_of_a_model_that_is_being_replaced(client, run):
+    versions = [os.urandom(50_000_000) for _ in range(2)]
+    client.value("model").set(versions[0])
+    with muster.Client(namespace=run) as writer, ThreadPoolExecutor(1) as pool:
+        replaced = pool.submit(writer.value("model").set, versions[1])
+        while not replaced.done():
+            assert versions.count(client.value("model").get()) == 1
+        replaced.result()
+    assert versions.index(client.value("model").get()) == 1
+
+
+def test_a_task_sets_a_model(client):
+    weights = numpy.random.default_rng().random(12_500_000, "float32")
+    client.tasks("train", 1).run(lambda task: task.map("models").set("latest", weights))
+    assert client.map("models").keys() == ["latest"]
+    assert numpy.array_equal(client.map("models").get("latest"), weights)
+
+
+def test_a_histogram_of_four_million_elements_is_merged_and_reduced(client):
+    first, second = numpy.random.default_rng().normal(size=(2, 16, 500, 256, 2))
+    for party, histogram in enumerate((first, second)):
+        client.map("stats").merge("level", histogram)
+        client.allreduce("sums", 2).contribute(party, 0, histogram)
+    assert numpy.array_equal(client.map("stats").get("level"), first + second)
+    assert numpy.array_equal(client.allreduce("sums", 2).total(0), first + second)
