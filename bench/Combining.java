@@ -34,7 +34,7 @@ void main() {
 }
 
 void measureSparse(Merge merge) {
-    int length = Limits.MAX_VECTOR_LENGTH;
+    int length = 2 << 20;
     Accumulator vector = Accumulator.of(operand(random.doubles(length, -1, 1).toArray()));
     double nanos = best(1000, () -> random.ints(1000, 0, length)
             .mapToObj(place -> operand(new SparseDoubles(length, new int[] {place}, new double[] {0.1})))

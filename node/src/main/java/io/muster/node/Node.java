@@ -104,7 +104,7 @@ public final class Node {
         sharedResults =
                 new SharedResults(id, clock, junctions, relays, outside.random().nextLong());
         resultCache = new ResultCache(id, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
-        postbox = new Postbox(id, peers, junctions, relays, sharedResults, settings.queuedBytes());
+        postbox = new Postbox(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
         condition = new Condition(outside.store(), settings);
         groups = new Groups(new Services(
                 id,

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * Gathers the replies of a turn into one batch for each relay, near or far. A few bytes of call can ask for megabytes
@@ -30,6 +31,8 @@ final class Postbox implements Replies {
     /** A smaller result is shared only once it has been sent twice running, since a batch is cheaper for the rest. */
     private static final int LARGE_RESULT_BYTES = 16 << 10;
 
+    private static final long READING_NANOS_PER_TURN = 50_000_000;
+
     private static final byte[] REPEATED = Status.REPEATED.result("");
     private static final byte[] PARKED = Status.PARKED.result("");
     private static final byte[] CONGESTED = Status.LATER.result("too many results are on their way");
@@ -39,6 +42,7 @@ final class Postbox implements Replies {
     private final Relays relays;
     private final Peers peers;
     private final long maxBytesUnderWay;
+    private final LongSupplier nanoClock;
     private final Int2ObjectMap<ReplyBatch> open = new Int2ObjectOpenHashMap<>();
     private final IntArrayList openOrigins = new IntArrayList();
     private final Deque<ReplyBatch> spare = new ArrayDeque<>();
@@ -47,6 +51,8 @@ final class Postbox implements Replies {
     private int gathered;
     private long sentThisTurn;
     private long refusedThisTurn;
+    private boolean hasRead;
+    private long firstReadAt;
     private byte[] lastRefused = CONGESTED;
 
     Postbox(
@@ -55,7 +61,9 @@ final class Postbox implements Replies {
             Junctions junctions,
             Relays relays,
             SharedResults sharedResults,
-            long maxBytesUnderWay) {
+            long maxBytesUnderWay,
+            LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         this.sharedResults = sharedResults;
         this.self = self;
         this.junctions = junctions;
@@ -114,8 +122,13 @@ final class Postbox implements Replies {
 
     @Override
     public boolean putsOffRead(int origin, long tag) {
-        // Results that are only made to be turned back would hold up the node thread for seconds.
-        boolean swamped = refusedThisTurn > maxBytesUnderWay;
+        // Results that are slow to make, or only made to be turned back, would hold up the node thread for seconds.
+        long now = nanoClock.getAsLong();
+        if (!hasRead) {
+            hasRead = true;
+            firstReadAt = now;
+        }
+        boolean swamped = refusedThisTurn > maxBytesUnderWay || now - firstReadAt > READING_NANOS_PER_TURN;
         if (swamped) {
             batchFor(origin).add(tag, CONGESTED);
         }
@@ -131,6 +144,7 @@ final class Postbox implements Replies {
         dispatchAll();
         sentThisTurn = 0;
         refusedThisTurn = 0;
+        hasRead = false;
         lastRefused = CONGESTED;
     }
 

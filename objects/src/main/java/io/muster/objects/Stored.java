@@ -90,6 +90,8 @@ final class Stored {
             PackedLongs.write(out.u8(Values.LONGS), longs);
         } else if (value instanceof ChunkedResult chunked) {
             chunked.copyValue(out);
+        } else if (value instanceof ShortSum sum) {
+            sum.writeRounded(out);
         } else {
             Results.copyValue(result(value), out);
         }

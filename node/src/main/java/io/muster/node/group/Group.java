@@ -37,6 +37,9 @@ public final class Group {
     /** After so much has been applied, the commit is saved and announced, since what is not known to be committed stays in memory. */
     private static final long COMMIT_NOTICE_BYTES = 1 << 20;
 
+    /** A few bytes of sparse vectors can ask for so much room, which is slow to fill. They ask before they run. */
+    private static final long SLOW_GROWTH_BYTES = 32 << 20;
+
     final int id;
     final Replica replica;
     final GroupHost host;
@@ -382,7 +385,9 @@ public final class Group {
                 services.clock().now());
         LazyState lazy = lazyState();
         Replies replies = primary == null ? Replies.NONE : services.replies();
-        if (!groups.isLoading() && lazy.cost.isSlow(entry.bytes().length)) {
+        boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
+                || offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
+        if (isSlow && !groups.isLoading()) {
             lazy.applyAside(List.of(entry), replies);
             wentAside = true;
         } else if (primary == null && !groups.isLoading() && lazy.hasRoom()) {

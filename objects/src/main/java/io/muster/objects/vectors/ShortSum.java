@@ -1,5 +1,7 @@
 package io.muster.objects.vectors;
 
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
 import io.muster.protocol.Layout;
 
 /** A floating sum of a few elements, as a map keeps it between merges: all its layers in one array. */
@@ -37,6 +39,24 @@ public final class ShortSum {
     /** A copy, to merge into or read. */
     public Accumulator toAccumulator() {
         return Accumulator.of(layout, FloatingChunk.ofCells(cells, layout.length(), hasExcess));
+    }
+
+    /** Writes the value that a read gives. */
+    public void writeRounded(ByteWriter out) {
+        int length = layout.length();
+        boolean hasTwoLayers = layout.type() == ElementType.FLOAT64 && !hasExcess;
+        for (int cell = 2 * length; cell < cells.length; cell++) {
+            hasTwoLayers &= cells[cell] == 0;
+        }
+        if (!hasTwoLayers) {
+            byte[] result = toAccumulator().encodeResult();
+            out.raw(result, 1, result.length - 1);
+            return;
+        }
+        layout.writeTo(out);
+        for (int i = 0; i < length; i++) {
+            out.i64(Double.doubleToLongBits(Rounding.addKeepingSign(cells[i], cells[length + i])));
+        }
     }
 
     public ShortSum copy() {
