@@ -9,11 +9,12 @@ import java.util.function.*;
  */
 final Random random = new Random();
 
-final Combiner combiner = BuiltInTypes.all().stream()
+final ObjectType map = BuiltInTypes.all().stream()
         .filter(type -> type.name().equals("map"))
         .findFirst()
-        .orElseThrow()
-        .combiner();
+        .orElseThrow();
+
+final Combiner combiner = map.combiner();
 
 void main() {
     IO.println("                  add   add hot  write   join    read    bytes for each element at 2, 16 and 1,000 members");
@@ -31,6 +32,38 @@ void main() {
     measure("512 counts", 512, () -> random.longs(512, 0, 200).toArray());
     measureSparse(Merge.SUM);
     measureSparse(Merge.MAX);
+    IO.println("merge-all, for each key   parse   join   apply");
+    for (int keys : new int[] {2000, 100_000}) {
+        measureKeys(keys, "counts", () -> 1L);
+        measureKeys(keys, "pairs", () -> new double[] {random.nextGaussian(), random.nextDouble()});
+    }
+}
+
+void measureKeys(int keys, String kind, Supplier<Object> value) {
+    Map<String, Object> values = new HashMap<>();
+    IntStream.range(0, keys).forEach(key -> values.put("f" + key / 256 + "-" + key % 256, value.get()));
+    ByteWriter call = new ByteWriter();
+    CallHeader.unrecorded(call, 0, 0);
+    int arguments = Operation.begin(call, "map", "m", "merge-all").size();
+    Values.write(call, values);
+    byte[] bytes = call.toArray();
+    double parse = best(keys, () -> partialOf(bytes));
+    Partial total = partialOf(bytes);
+    double join = total == null ? Double.NaN : best(keys, () -> total.absorb(partialOf(bytes))) - parse;
+    LiveObject object = map.create();
+    double apply = best(keys, () -> object.apply(new MergeAll(new ByteReader(bytes, arguments, bytes.length - arguments))));
+    System.out.printf("%,9d %-12s %7.0f %7.0f %7.0f%n", keys, kind, parse, join, apply);
+}
+
+record MergeAll(ByteReader arguments) implements Invocation {
+    public String method() { return "merge-all"; }
+    public void complete(byte[] result) {}
+    public void complete(long value) {}
+    public long park() { throw new UnsupportedOperationException(); }
+    public long now() { return 0; }
+    public void wake(long waiter, byte[] result) {}
+    public void wakeAll(byte[] result) {}
+    public void wakeAt(long time) {}
 }
 
 void measureSparse(Merge merge) {

@@ -1,6 +1,7 @@
 package io.muster.objects;
 
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Count;
 import io.muster.objects.vectors.ShortValue;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
@@ -116,8 +117,12 @@ abstract class Entries implements LiveObject {
     /** Stores what was merged into the value that the cursor has just found. */
     final void update(KeyTree.Cursor cursor, Key key, Object old, ShortValue merged) {
         beforeChange(key, old);
+        int lengthBefore = old instanceof Count count ? count.resultLength() : 0;
         Object value = merged.store(old);
         if (value == old) {
+            int longer = old instanceof Count count ? count.resultLength() - lengthBefore : 0;
+            weight += longer;
+            leastEncodedBytes += longer;
             return;
         }
         cursor.set(value);

@@ -19,7 +19,7 @@ final class ShortMerges implements Partial {
     static final int KIND = 2;
 
     /** A total is added to while a thread's other work waits, so it is kept to what takes a few milliseconds. */
-    static final int MAX_COMBINED_BYTES = 2 << 20;
+    static final int MAX_COMBINED_BYTES = 4 << 20;
 
     private static final int HEAP_BYTES_WHEN_EMPTY = 96;
 

@@ -1,6 +1,7 @@
 package io.muster.objects;
 
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.Count;
 import io.muster.objects.vectors.Operand;
 import io.muster.objects.vectors.ShortSum;
 import io.muster.objects.vectors.ShortValue;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>byte[] or {@link ChunkedResult}: any value, as the unchanging canonical result that {@code get} returns;
- *   <li>long[]: a short vector of longs that has been merged into;
+ *   <li>{@link Count} or long[]: a long, or a short vector of them, that has been merged into;
  *   <li>{@link ShortSum}: a floating sum of a few elements, with what its rounding would lose;
  *   <li>{@link Accumulator}: a longer array that has been merged into.
  * </ul>
@@ -62,6 +63,8 @@ final class Stored {
     static Object snapshot(Object value) {
         if (value instanceof Accumulator accumulator) {
             return accumulator.snapshot();
+        } else if (value instanceof Count count) {
+            return count.result();
         }
         return value instanceof long[] longs ? longs.clone() : value instanceof ShortSum sum ? sum.copy() : value;
     }
@@ -78,6 +81,8 @@ final class Stored {
             return out.toArray();
         } else if (value instanceof ChunkedResult chunked) {
             return chunked.whole();
+        } else if (value instanceof Count count) {
+            return count.result();
         }
         return value instanceof Accumulator accumulator
                 ? accumulator.result()
@@ -176,6 +181,8 @@ final class Stored {
             return Footprint.ofArray((long) Long.BYTES * longs.length);
         } else if (value instanceof ShortSum sum) {
             return sum.bytes();
+        } else if (value instanceof Count) {
+            return Count.HEAP_BYTES;
         }
         return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
     }
@@ -184,6 +191,8 @@ final class Stored {
     static int resultLength(Object value) {
         if (value instanceof ShortSum) {
             return DOUBLE_RESULT_BYTES;
+        } else if (value instanceof Count count) {
+            return count.resultLength();
         }
         return value instanceof byte[] result ? result.length : ((ChunkedResult) value).length();
     }
@@ -196,6 +205,8 @@ final class Stored {
             return accumulator.layout().length();
         } else if (value instanceof ShortSum sum) {
             return sum.layout().isScalar() ? -1 : sum.layout().length();
+        } else if (value instanceof Count) {
+            return -1;
         }
         ByteReader in = head(value);
         int tag = in.u8();
@@ -208,6 +219,6 @@ final class Stored {
 
     /** Reads an encoded value from its tag. */
     private static ByteReader head(Object value) {
-        return value instanceof ChunkedResult chunked ? chunked.head() : Results.valueOf((byte[]) value);
+        return value instanceof ChunkedResult chunked ? chunked.head() : Results.valueOf(result(value));
     }
 }

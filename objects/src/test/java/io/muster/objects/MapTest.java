@@ -84,6 +84,18 @@ class MapTest {
     }
 
     @Test
+    void aCountWeighsWhatItsResultDoes() {
+        for (int shift = 0; shift < 63; shift++) {
+            for (long count : new long[] {(1L << shift) - 1, 1L << shift, -1L << shift, ~(1L << shift)}) {
+                map.call("remove", "k");
+                map.call("merge", "k", count);
+                Object stored = ((Entries) map.object).get(new Key(new byte[] {'k'}, 0, 1));
+                assertThat(Stored.weight(stored)).isEqualTo(Values.result(count).length);
+            }
+        }
+    }
+
+    @Test
     void mergesSumAtEveryWidth() {
         long[] expected = new long[100];
         Random random = new Random(1);

@@ -101,10 +101,14 @@ public final class ShortValue {
         }
     }
 
-    /** Takes a stored value: a result, a short vector of longs or a short sum. Returns false if it is none that fits. */
+    /** Takes a stored value: a result, a count, a short vector of longs or a short sum. Returns false if it is none that fits. */
     public boolean load(Object stored, Merge merge) {
         if (stored instanceof byte[] result) {
             return readOperand(reader.wrap(result, 1, result.length - 1));
+        } else if (stored instanceof Count count) {
+            shape(0, 1);
+            integers[0] = count.value;
+            return true;
         } else if (stored instanceof long[] longs && longs.length > 0) {
             shape(longs.length, 1);
             System.arraycopy(longs, 0, integers, 0, length);
@@ -129,7 +133,12 @@ public final class ShortValue {
             System.arraycopy(cells, 0, sum.cells, 0, depth * length);
             return sum;
         }
-        if (form > 0 && form < FLOATING) {
+        if (form == 0) {
+            Count count = old instanceof Count same ? same : new Count();
+            count.value = integers[0];
+            return count;
+        }
+        if (form < FLOATING) {
             long[] longs = old instanceof long[] same ? same : new long[length];
             System.arraycopy(integers, 0, longs, 0, length);
             return longs;

@@ -108,7 +108,8 @@ public final class Monitor {
 
     private void takeRounds() {
         for (Group group : node.replicas()) {
-            List<Rounds> taken = group.hasState() ? group.state().takeRounds() : List.of();
+            List<Rounds> taken =
+                    group.hasState() && !group.isBusy() ? group.state().takeRounds() : List.of();
             if (!taken.isEmpty() && group.report().primary() == node.id()) {
                 taken.forEach(rounds::add);
             }
