@@ -21,6 +21,9 @@ final class ShortMerges implements Partial {
     /** A total is added to while a thread's other work waits, so it is kept to what takes a few milliseconds. */
     static final int MAX_COMBINED_BYTES = 4 << 20;
 
+    /** Totals from other nodes are added up on the thread that sends heartbeats, and dozens may come at once. */
+    private static final int MAX_RECOMBINED_BYTES = 256 << 10;
+
     private static final int HEAP_BYTES_WHEN_EMPTY = 96;
 
     /** A long's result is no longer than this, and no other value weighs more than this or eight bytes an element. */
@@ -118,7 +121,8 @@ final class ShortMerges implements Partial {
         if (!(partial instanceof ShortMerges other)
                 || merge != other.merge
                 || magnitude > Long.MAX_VALUE - other.magnitude
-                || Math.max(entries.remaining(), other.entries.remaining()) > MAX_COMBINED_BYTES) {
+                || Math.max(entries.remaining(), other.entries.remaining())
+                        > (other.isReceived() ? MAX_RECOMBINED_BYTES : MAX_COMBINED_BYTES)) {
             return false;
         }
         Walk own = new Walk(entries);
@@ -221,7 +225,7 @@ final class ShortMerges implements Partial {
 
     @Override
     public void retain() {
-        if (entries.position() > 0) { // Only an array of its own has the entries at its start.
+        if (isReceived()) {
             entries = new ByteReader(entries.raw(entries.remaining()));
         }
     }
@@ -234,6 +238,11 @@ final class ShortMerges implements Partial {
     @Override
     public long bytes() {
         return HEAP_BYTES_WHEN_EMPTY + entries.remaining() / 8 * 9L;
+    }
+
+    /** Whether it lies in a combined call. An array of its own has the entries at its start. */
+    private boolean isReceived() {
+        return entries.position() > 0;
     }
 
     private static ByteReader rest(ByteReader in) {

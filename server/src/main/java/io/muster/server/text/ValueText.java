@@ -1,7 +1,6 @@
 package io.muster.server.text;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import io.muster.protocol.Limits;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
@@ -32,6 +31,9 @@ public final class ValueText {
     private static final Set<String> TAKING_NUMBERS =
             Set.of("map merge", "map merge-and-get", "allreduce reduce", "allreduce contribute");
 
+    /** A number takes many times its digits while it is parsed. */
+    private static final int MAX_LISTED_ELEMENTS = 2 << 20;
+
     private ValueText() {}
 
     /** Throws {@link IllegalArgumentException} for text that starts like a form and does not keep to it. */
@@ -54,7 +56,7 @@ public final class ValueText {
                 && !text.startsWith("{")
                 && !text.startsWith(SPARSE_PREFIX)
                 && !ArrayText.isArray(text)) {
-            return Math.min((long) Long.BYTES * text.length(), 2L * Long.BYTES * Limits.MAX_VECTOR_LENGTH);
+            return Math.min((long) Long.BYTES * text.length(), 2L * Long.BYTES * MAX_LISTED_ELEMENTS);
         }
         return text.chars()
                 .mapToLong(character -> switch (character) {
@@ -70,8 +72,8 @@ public final class ValueText {
     private static Object vectorOrText(String text) {
         Supplier<Stream<String>> parts = () -> COMMA.splitAsStream(text);
         long count = parts.get().allMatch(ValueText::isNumber) ? parts.get().count() : 0;
-        if (count > Limits.MAX_VECTOR_LENGTH) {
-            throw new IllegalArgumentException("a vector has at most " + Limits.MAX_VECTOR_LENGTH + " elements");
+        if (count > MAX_LISTED_ELEMENTS) {
+            throw new IllegalArgumentException("a vector in text has at most " + MAX_LISTED_ELEMENTS + " elements");
         }
         return count == 0 ? text : vector(() -> parts.get().map(ValueText::number));
     }
