@@ -56,7 +56,7 @@ public record NodeSettings(
 
     /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
     public int pieceBytes() {
-        return Math.clamp(queuedBytes / 8, 64, 1 << 20);
+        return Math.clamp(queuedBytes / 8, 1 << 10, 1 << 20);
     }
 
     /** The largest frame that this heap could ever take. */

@@ -243,9 +243,13 @@ final class Primary {
         return !group.lazyState().cost.isBacklog(unappliedBytes() + gathered.bytes());
     }
 
+    /** One long call can fill the queue by itself, so small ones are held only to what they would wait behind. */
     private boolean isOverloaded(int length) {
         long limit = services.settings().queuedBytes();
-        return queuedBytes() > limit
+        long passedBytes = length >= BULK_BYTES || isLong(length)
+                ? 0
+                : bulk.bytes() + group.lazyState().asideBytes();
+        return queuedBytes() - passedBytes > limit
                 || !held.hasRoomFor(length)
                 || (length >= BULK_BYTES && !services.memory().hasRoomForBulk())
                 || services.store().unsyncedBytes() > 4 * limit;
@@ -272,8 +276,7 @@ final class Primary {
 
     /** A large run would be proposed at once anyway, so it is spared the copy. */
     private void gather(byte[] bytes, int offset, int length) {
-        boolean isLong = length > 2 * services.settings().pieceBytes();
-        if (isLong || (length >= BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
+        if (isLong(length) || (length >= BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
             bulk.add(bytes, offset, length);
             return;
         }
@@ -286,6 +289,10 @@ final class Primary {
         }
         leader.propose(entryOf(room(), bytes, offset, offset + length));
         batchEnds.enqueue(group.replica.log().lastIndex());
+    }
+
+    private boolean isLong(int length) {
+        return length > 2 * services.settings().pieceBytes();
     }
 
     private void proposeBulk(BulkCalls.Run run, int from, int to) {

@@ -23,7 +23,7 @@ class PiecesStoriesTest extends Story {
 
     @Override
     Setup setup() {
-        return new Setup(3).groups(1, 3).logBytes(LOG_BYTES).queuedBytes(4096);
+        return new Setup(3).groups(1, 3).logBytes(LOG_BYTES).queuedBytes(8192);
     }
 
     @Test
@@ -54,6 +54,19 @@ class PiecesStoriesTest extends Story {
             restart(machine);
         }
         assertReturns(client.call(READ), MODEL);
+    }
+
+    @Test
+    void smallCallsPassBetweenItsPieces() {
+        SimulatedClient small = clientOnlyOf(a);
+        assertReturns(small.call(ADD), 1L);
+        Answer merge = clientOnlyOf(a).call(MERGE);
+        untilPiecesApplied(a, 20);
+
+        assertReturns(small.call(ADD), 2L);
+        assertReturns(small.call(GET), 2L);
+        assertThat(merge.isGiven()).isFalse();
+        assertReturns(merge, null);
     }
 
     private void untilPiecesApplied(Machine machine, int count) {
