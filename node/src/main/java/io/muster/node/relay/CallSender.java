@@ -132,7 +132,7 @@ final class CallSender {
 
     void scanIfDue(long now) {
         if (now >= (isHurried() ? nextUrgentScanAt : nextScanAt)) {
-            long busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
+            int busyMillis = (pending.size() - pending.waitingCount()) / SCANNED_PER_MILLI;
             nextScanAt = now + Math.max(CALM_SCAN_MILLIS, busyMillis);
             nextUrgentScanAt = now + Math.max(Relay.TICK_MILLIS / 2, busyMillis);
             urgent = false;
