@@ -84,3 +84,19 @@ cores that each held every group. One run each, with no failed call or violation
 These cores could not keep up with 6,000 clients at 50. The group that has the wait keeps its share of the old id's
 results until the wait has ended. A second long wait that begins just after a move holds up to two minutes of calls:
 by arithmetic, 1.7 GB over all groups if 6,000 clients at 50 calls a second all do so.
+
+## Receipts
+
+A group frees an unnamed client's result when a later call brings a higher floor. 400 short-lived workers that each got 1.6 MB made no
+later call, and filled a cluster that held 3 MB of data.
+
+| Option | Why not, or why |
+|---|---|
+| The relay raises the floor when a connection closes | A connection also closes when a reply was lost, and the retry must find its result. |
+| A full node forgets sooner | It weakens the promise for frozen workers, and senders fail meanwhile all the same. |
+| A new frame, sent at close | The relay would have to remember each client's groups, and a worker that vanishes sends none. |
+| **A withdrawn call to the same object** | Chosen. It carries the floor as any call does, so nodes did not change, and a late copy is refused as before. |
+
+A result of 16 KiB or more gets its receipt at once, which covers workers that vanish, unless all who waited share it: that would add a call
+for each worker to every round of an allreduce. The same load now leaves 3 MiB on a node. A worker that is killed between a call and its
+receipt still leaves that result for two minutes.

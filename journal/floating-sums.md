@@ -92,5 +92,43 @@ plain sum also failed the benchmark's check from the first round. So the exact s
 
 ## Left undone
 
-Layers are never given back until `put`, `min`, `max` or `remove`. One element that needs a third layer gives one to its whole chunk.
+Layers are never given back until `put`, `min`, `max` or `remove`.
 Reading a float32 sum is not vectorised.
+
+## Wide ranges
+
+Weights such as exp(-700x) need some 20 layers. One such element gave them to its whole chunk of 1,024, and a merge reserved one. So 300
+sparse merges of 200 numbers into 48 keys needed about 1.5 GB, by their 20 layers, where one layer of 77 MB had been reserved, on every replica and again at each restart.
+
+| Option | Why not, or why |
+|---|---|
+| Reserve by the operands' range of exponents | Safe, but it refuses a load whose exact sums hold 2 MB of information. Not built. |
+| A window of fixed-point digits for each element | The tightest form, but one number of 8 bytes can widen it by 264, and old logs must replay to the same reservations, which depend on the layers. Not built. |
+| **Lower layers that list their elements** | Chosen. The layers are the same numbers in another form, so snapshots keep their bytes. A term stops in the first layer that has nothing at its place, so a merge adds one entry at most for each number given, and reserves that. |
+
+Such a sum now takes under 19 bytes an element, and all 300 merges are made. For dense data of
+wide range there is little to gain: 600 powers of ten are 250 bytes of information an element, and the layers take 312.
+
+Entries of version 2 reserve as they did. 7,200 random totals, sparse and dense, gave the same reservations, results and snapshots
+in the released jar and in this code.
+
+The first version listed a layer's elements until half of them were set, and adding doubles over 30 powers of ten went from 1.6 to 8.7 ns,
+spent in unpacking and packing half-full layers. Now a dense term that brings over 24 errors fills out one layer, which its own bytes pay
+for. That gave 1.0 ns again.
+
+## One pass
+
+An addition took two passes of TwoSum, and a third to see that no error was left. The scan for large terms now also finds a chunk's least and
+greatest magnitudes. Every sum and error is a multiple of the least term's last bit, so while a bound on the second layer is under 2^52 of
+those, plain additions to it are exact. Normal doubles have about 17 bits to spare at 256 members. Round numbers gain nothing, since only
+exponents are looked at.
+
+| Hot add, ns for each element, old and new side by side on a loaded machine | Before | After |
+|---|---|---|
+| Normal doubles | 0.59-1.16 | 0.47 |
+| Multiples of an eighth | 0.75-1.17 | 0.39 |
+| float32 | 0.60-0.92 | 0.41-0.69 |
+
+Cold figures varied fourfold between runs and show nothing. Writing a total is unchanged at 2 to 3 ns, and so are its 12 bytes: an exact sum
+of normal doubles holds 9 to 10. Decoding the second layer by way of a vectorised shift was within the noise. The fingerprint is still XXH3,
+since recorded calls are matched by it across an upgrade.

@@ -50,3 +50,18 @@ A Redis transaction's replies can outgrow a result after its changes have been m
 that said that it ran; a client that retries on errors would have run it twice. Stopping at the limit would break atomicity, and
 objects cannot be rolled back. So every change is made, `EXEC` returns its usual array, and only the replies that do not fit are
 errors.
+
+## Values of 50 MB
+
+| Option | Why not, or why |
+|---|---|
+| Clients cut a value into calls, and publish it with a last one | Each client would need staging, versioned reads, and positions for the pieces of a named worker or a task. Staged pieces and old versions must expire. Not built. |
+| **One call, with a limit of 64 MiB** | Chosen. Atomicity, reruns, tasks, merges and allreduce hold as they are, and the clients change by a constant. |
+
+With only the limit raised, small calls waited 0.1 to 0.5 s beside each write on a loaded machine, since one entry held the node thread's copies,
+the links and the shared log. So a primary now logs a long call in pieces of 1 MiB, four at a time, and each replica joins them
+[off the node thread](slow-entries.md). A snapshot that falls between pieces holds them in its header; putting it off until a gap could starve it.
+Stored values are saved in pieces too.
+
+The cost is heap: a call still needs eleven times its size free, so 512 MiB is too small for 50 MB. Such a node reads the start of the frame, drops
+the rest and answers `FULL`. A home node still copies the call twice on its node thread to pass it on, and a primary its result.
