@@ -17,7 +17,6 @@ public final class Envelope {
     private long objectKey = NOT_YET;
     private long clientKey = NOT_YET;
     private long sequence = NOT_YET;
-    private boolean follows;
 
     public Envelope() {
         call = new CallView();
@@ -45,7 +44,7 @@ public final class Envelope {
         tag = newTag;
         fingerprint = newFingerprint;
         objectKey = clientKey = sequence = NOT_YET;
-        follows = false;
+
         call.wrap(bytes, offset, length);
         return this;
     }
@@ -57,14 +56,9 @@ public final class Envelope {
         fingerprint = newFingerprint;
         objectKey = first.call.isSystem() ? NOT_YET : first.objectKey();
         clientKey = sequence = NOT_YET;
-        follows = true;
+
         call.wrapLike(first.call, offset, length);
         return this;
-    }
-
-    /** Whether it has the operation of the call before it. */
-    public boolean follows() {
-        return follows;
     }
 
     public CallView call() {

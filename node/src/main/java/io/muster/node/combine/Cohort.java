@@ -18,9 +18,16 @@ public final class Cohort implements Window {
     private static final long MOST_PATIENCE_NANOS = 250_000_000;
     private static final int MOST_MISSES = 8;
 
+    /** Workers that have been coming for this many trips to the log are slow enough for their totals to go ahead of the last. */
+    private static final int SLOW_TRIPS = 16;
+
+    /** The part of the cohort that is still away by then. */
+    private static final int LAST_PARTS = 32;
+
     private final AtomicInteger away = new AtomicInteger();
     private final long previousReleaseAt;
     private volatile boolean released;
+    private volatile int size;
     private volatile long releasedAt;
     private volatile long lastReturnAt;
 
@@ -44,6 +51,7 @@ public final class Cohort implements Window {
 
     void release(long now) {
         releasedAt = lastReturnAt = now;
+        size = away.get();
         released = true;
     }
 
@@ -51,10 +59,19 @@ public final class Cohort implements Window {
         return releasedAt;
     }
 
-    /** So many members have come to their next wait, or never will. Returns whether they were the last. */
-    boolean countBack(int members, long now) {
+    /**
+     * So many members have come to their next wait, or never will. Returns whether that made totals due. If workers come
+     * slowly, most of the round is logged while the last few are awaited, which shortens everyone's wait after the very last.
+     */
+    boolean countBack(int members, long now, long tripNanos) {
         lastReturnAt = now;
-        return away.addAndGet(-members) == 0;
+        int left = away.addAndGet(-members);
+        int lastFew = size / LAST_PARTS;
+        if (released && left <= lastFew && left + members > lastFew && now - releasedAt > SLOW_TRIPS * tripNanos) {
+            dueThrough = now;
+            return true;
+        }
+        return released && left == 0;
     }
 
     /** False once it has been given up on too often. */

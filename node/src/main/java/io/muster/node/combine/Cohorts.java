@@ -15,8 +15,10 @@ public final class Cohorts {
     private final AtomicReferenceArray<@Nullable Cohort> gathering = new AtomicReferenceArray<>(PLACES);
     private final List<Runnable> relays = new CopyOnWriteArrayList<>();
     private final LongSupplier nanoClock;
+    private final CombineWindow window;
 
-    Cohorts(LongSupplier nanoClock) {
+    Cohorts(LongSupplier nanoClock, CombineWindow window) {
+        this.window = window;
         this.nanoClock = nanoClock;
     }
 
@@ -45,7 +47,7 @@ public final class Cohorts {
 
     /** So many of its members have come to their next wait, or never will. */
     public void countBack(Cohort cohort, int members) {
-        if (cohort.countBack(members, nanoClock.getAsLong()) && cohort.isReleased()) {
+        if (cohort.countBack(members, nanoClock.getAsLong(), window.roundTripNanos())) {
             relays.forEach(Runnable::run);
         }
     }

@@ -36,8 +36,9 @@ public final class HomeCombiner {
 
     public HomeCombiner(LongSupplier nanoClock, long maxBytes) {
         this.nanoClock = nanoClock;
-        cohorts = new Cohorts(nanoClock);
+
         window = new CombineWindow(LONGEST_WAIT, maxBytes, nanoClock.getAsLong());
+        cohorts = new Cohorts(nanoClock, window);
     }
 
     /** The call as a partial result, or null if it must travel alone. */

@@ -19,6 +19,9 @@ final class PendingCall {
     /** This object and its place in the table. */
     private static final int BOOKKEEPING_BYTES = 192;
 
+    /** How many pointers away the last of its data is. */
+    static final int DEPTH = 2;
+
     private static final int REUSED_BYTES = 256;
     private static final byte[] NO_BYTES = {};
 
@@ -176,6 +179,16 @@ final class PendingCall {
     EnvelopeWriter.Call from(int origin, int keptLength) {
         return new EnvelopeWriter.Call(
                 origin, tag, fingerprint, bytes, offset, offset + headerLength, offset + keptLength);
+    }
+
+    /** Loads what is this many pointers away. The result means nothing. */
+    long touch(int depth) {
+        if (depth == 0 || session == null) {
+            return tag + resendAt + length;
+        }
+        return depth == 1
+                ? bytes.length + heldReplies.size() + session.touch(0)
+                : heldReplies.array().length + session.touch(1);
     }
 
     boolean isPart() {

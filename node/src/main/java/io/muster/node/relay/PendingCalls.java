@@ -32,6 +32,10 @@ final class PendingCalls {
     private long commonBytes;
     private int waitingCount;
 
+    /** Keeps the compiler from dropping the loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long sink;
+
     enum Share {
         /** For small calls of clients that have few under way, whom the greedy must not crowd out. */
         RESERVE,
@@ -126,6 +130,21 @@ final class PendingCalls {
         int place = placeOf(tag);
         PendingCall call = place < places.size() ? places.get(place) : null;
         return call != null && call.tag == tag && call.session != null ? call : null;
+    }
+
+    /** Thousands of connections take turns, so each call has left the cache. Fetched together, their misses overlap. */
+    void prefetch(long[] tags, int count) {
+        @Nullable PendingCall[] calls = new PendingCall[count];
+        for (int i = 0; i < count; i++) {
+            calls[i] = placeOf(tags[i]) < places.size() ? places.get(placeOf(tags[i])) : null;
+        }
+        long sum = 0;
+        for (int depth = 0; count > 1 && depth <= PendingCall.DEPTH; depth++) {
+            for (PendingCall call : calls) {
+                sum += call == null ? 0 : call.touch(depth);
+            }
+        }
+        sink = sum;
     }
 
     /** The chain of which the call is a part, unless that has ended. */

@@ -68,7 +68,7 @@ public final class Relay {
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, desks, thread);
         runner = new CallRunner(this, new Admission(home, staleStampMillis));
-        replies = new ReplyQueue(runner::onReply);
+        replies = new ReplyQueue(pending, runner::onReply);
     }
 
     /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */

@@ -25,7 +25,7 @@ final class RollCall {
     /** A connection's places in the cohort that it was last released from. It has one for each worker that shares it. */
     static final class Places {
         private @Nullable Cohort cohort;
-        private int count;
+        int count;
     }
 
     RollCall(Cohorts cohorts) {
