@@ -13,7 +13,10 @@ Only the chosen design was built.
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | Who is a party | A number below the count | Text, as at a barrier. A round needs a bit for each number, and a combined call two bytes. |
-| A second contribution that differs | Ignored | `CONFLICT`. A rerun whose doubles differ in the last bit would be stuck. |
+| A second contribution that differs | Refused, by a 32-bit CRC for each party | Ignoring it, as at first: a job that started over silently got the old totals. A rerun whose doubles differ can call `total`. `CONFLICT` would make a client take a new id or stop. |
+| A first contribution that does not fit | Fails the round for all | Refusing only its caller, as at first, left the others waiting for ever. It is the one refusal that has an effect, so the simulator counts it as unknown when several calls fail side by side. |
+| Overflow | The sum wraps, and the wraps are counted once one is possible | 128-bit sums would slow every round. |
+| Allgather and broadcast | Rounds of the same object | Types of their own: ranks that called different collectives would wait for ever. A broadcast that does not wait for its receivers could outrun what is kept. |
 | Rounds | Numbered by the caller, and independent | One current round. A party that contributes without waiting could not run ahead. |
 | Old totals | The highest 64, within 64 MiB, above a mark below which no round begins again | Keeping all. Forgetting without the mark would let a late party open a round that nobody completes. |
 | A combined call with a party that has counted | Refused whole, and then run one by one | Subtracting that party's vector, which the combined call no longer has. |

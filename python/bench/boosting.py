@@ -9,9 +9,11 @@ from when all ranks have their rows until the last has its model, so it includes
 from __future__ import annotations
 
 import argparse
+import contextlib
 import hashlib
 import json
 import multiprocessing
+import socket
 import statistics
 import time
 import uuid
@@ -54,6 +56,16 @@ def run_rank(options, run, rank, start, results):
     results.put((seconds, cpu, accuracy, hashlib.sha256(predicted).hexdigest()))
 
 
+def first_free_port(first, count):
+    """Of so many in a row. LightGBM cannot listen on one that it has just used, and the other ranks would then wait."""
+    while True:
+        with contextlib.ExitStack() as held, contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                held.enter_context(socket.socket()).bind(("", port))
+            return first
+        first += count
+
+
 def measure(options, run):
     context = multiprocessing.get_context("fork")
     start, results = context.Barrier(options.ranks), context.Queue()
@@ -80,7 +92,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--warmups", type=int, default=1, help="untimed runs over Muster, for the nodes' compiler")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--port", type=int, default=12400, help="the first of the socket mode's ports")
+    parser.add_argument("--port", type=int, default=12400, help="where the socket mode's ports begin")
     parser.add_argument("--timeout", type=float, default=600, help="seconds for one run")
     options = parser.parse_args()
 
@@ -96,9 +108,9 @@ def main():
         over_muster()
     runs = {"sockets": [], "muster": []}
     for _ in range(options.repeats):
+        options.port = first_free_port(options.port, options.ranks)
         runs["sockets"].append(measure(options, None))
         runs["muster"].append(over_muster())
-        options.port += options.ranks  # LightGBM cannot listen again on a port that it has just used.
     report = {"ranks": options.ranks, "rows": options.rows, "features": options.features}
     for way, measured in runs.items():
         seconds, cpu, accuracies = zip(*measured)

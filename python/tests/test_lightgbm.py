@@ -149,7 +149,15 @@ def test_ranks_that_disagree_all_fail_instead_of_waiting(client):
 
 
 @pytest.mark.parametrize(
-    "setting", [{"deterministic": False}, {"tree": "voting"}, {"device": "gpu"}, {"machines": "a:1"}, {"extra_tree": 1}]
+    "setting",
+    [
+        {"deterministic": False},
+        {"tree": "voting"},
+        {"device": "gpu"},
+        {"machines": "a:1"},
+        {"extra_tree": 1},
+        {"interaction_constraints": [[0]]},
+    ],
 )
 def test_settings_that_a_rerun_could_not_repeat_are_refused(client, setting):
     with pytest.raises(ValueError, match=next(iter(setting))):

@@ -40,6 +40,8 @@ def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
             raise ValueError(f"leave out {key}: the ranks find each other through Muster")
         if name.startswith("cegb_"):
             raise ValueError(f"{key} cannot be used: its penalties depend on histograms, which a rerun skips")
+        if name == "interaction_constraints" and value:
+            raise ValueError(f"{key} cannot be used: LightGBM's data-parallel learner crashes on them")
         if name not in required:
             chosen[key] = value
         elif _text(value) != _text(required[name][0]):

@@ -56,6 +56,20 @@ class CommandsIT {
     }
 
     @Test
+    void partiesGatherAndBroadcast() throws Exception {
+        try (Shell.Started first = shell.start("call allreduce ring allgather --parties 2 0 0 base64:AQI=")) {
+            assertThat(shell.run("call allreduce ring allgather --parties 2 1 0 1,2")
+                            .succeeds())
+                    .isEqualTo("[\"AQI=\",[1,2]]")
+                    .isEqualTo(first.finish().succeeds());
+        }
+        try (Shell.Started receiver = shell.start("call allreduce ring broadcast --parties 2 0 1 1")) {
+            shell.run("call allreduce ring broadcast --parties 2 1 1 1 0.5,2").succeeds();
+            assertThat(receiver.finish().succeeds()).isEqualTo("0.5,2.0");
+        }
+    }
+
+    @Test
     void aProgramsTasksCountOnlyWhenItSucceeds() throws Exception {
         shell.run("tasks squares --count 10 -- sh -c", "echo counter squares-sum add 1000; exit 7")
                 .fails(1, "exited with 7 in task 0");

@@ -1,0 +1,49 @@
+# LightGBM over Muster
+
+## The problem
+
+A dozen lines of ctypes ran LightGBM's data-parallel learner over an allreduce, and it survived the death of a rank. But a rerun needs
+the results of earlier collectives, and an allreduce kept 64, which is one tree. Each collective took 5 ms.
+
+## From where a rerun replays
+
+| Option | Kept | Verdict |
+|---|---|---|
+| Every result | 114 KB a split with 28 features, so 340 MB for 100 trees | Not bounded. Not built. |
+| Restart from a stored model every few trees | One stretch | Not built. LightGBM cannot save its random generators, so undisturbed runs would have to restart too, and DART and early stopping would change their meaning. |
+| Only what was gathered | Measured: 30 KB for 160 leaves, with the bins | Chosen. |
+
+A summed histogram serves only to propose a split, and the gathered proposals overwrite the rank's own. So a rerun is given zeros for
+the histograms of finished iterations, and the stored proposals. Only the two winning proposals of each split are stored, so the size does not grow
+with the ranks. A checkpoint falls between iterations, because a leaf's histogram is its parent's less its sibling's. The price is that a
+rerun computes every tree again, and that `extra_trees` and the `cegb_` penalties, whose state depends on histograms, are refused.
+
+Each rank keeps a CRC of its own histograms and gathers it at each checkpoint. After the last checkpoint, the allreduce's fingerprints do the same job.
+LightGBM gathers C structures with their padding, so a differing allgather is not taken for a mistake.
+
+## What went wrong
+
+- Python ignores an exception in a call from C, and a signal can raise one before the first `try`. So training has its own thread.
+- I guessed that the element width tells the type. With quantized gradients it is half the width that is summed. The reducer is now tried on two numbers.
+- Ranks with different numbers of features left one waiting. The first collective now compares that, and the parameters.
+- `interaction_constraints` ended in `bad_alloc`. It does so over LightGBM 4.7's own sockets too, in 4 of 6 runs with one segmentation fault among them, so it is refused.
+
+## Speed: the target of 1.5 times the sockets' time is missed
+
+A million rows, 28 features, 40 trees of 31 leaves; 32 cores, with three nodes on four cores each. Sockets take about 3.3 ms a split with 4 ranks and
+1.6 ms with 16, mostly for computing. So the target leaves 1.6 and 0.8 ms for two collectives.
+
+| One collective of 4 Python processes, median of each of three runs | On disk | On a memory file system |
+|---|---|---|
+| Allgather of 444 bytes | 1.7 to 2.2 ms | 1.2 to 1.7 ms |
+| Allreduce of 114 KB of doubles | 5.5 to 6.5 ms | 4.9 to 5.7 ms |
+
+The small one alone uses up the allowance, and the sync is the lesser part of either. A profile of the nodes is flat: no method has 5%.
+
+| Tried | Result |
+|---|---|
+| All ranks connect to the allreduce's primary | On a busy machine, 16 to 34% less for an allreduce of 4 ranks, and no clear gain for 16. Not kept: one node would carry every byte. |
+| Caching encoded numbers and names in the client | 10% fewer bytecodes a call. Kept, though the gain in time is within the noise. |
+
+Not built: letting every rank evaluate all features, which would save the allgather, needs LightGBM to believe in one machine at one instant
+inside its constructor. Reaching the target needs histograms to bypass the log. They could, since a rank can always send one again.
