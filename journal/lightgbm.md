@@ -38,7 +38,9 @@ A million rows, 28 features, 40 trees of 31 leaves; 32 cores, with three nodes o
 | Allgather of 444 bytes | 1.7 to 2.2 ms | 1.2 to 1.7 ms |
 | Allreduce of 114 KB of doubles | 5.5 to 6.5 ms | 4.9 to 5.7 ms |
 
-The small one alone uses up the allowance, and the sync is the lesser part of either. A profile of the nodes is flat: no method has 5%.
+Training took 12.9 to 14.3 s against 3.4 to 4.6 with 4 ranks, and 11.1 to 13.1 against 1.7 to 2.2 with 16. That was while a primary still held totals by a timer.
+
+The small collective alone uses up the allowance, and the sync is the lesser part of either. A profile of the nodes is flat: no method has 5%.
 
 | Tried | Result |
 |---|---|
