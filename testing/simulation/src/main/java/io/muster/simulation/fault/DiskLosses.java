@@ -26,6 +26,7 @@ final class DiskLosses {
     private final Cluster cluster;
     private final Dice dice;
     private final Map<Integer, List<MemoryDisk.Copy>> backups = new HashMap<>();
+    private final Map<RunningNode, Long> writtenAtRecovery = new HashMap<>();
     private final boolean foundedWithThree;
     private List<Integer> harmed = List.of();
     private boolean reserved;
@@ -139,6 +140,7 @@ final class DiskLosses {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
                 harmed = List.of();
+                writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);
             } else {
                 if (dice.chance(0.1)) {
@@ -156,13 +158,25 @@ final class DiskLosses {
         }
     }
 
+    /** The recovery must be durable too. A busy node always has later writes under way, and those do not matter. */
     boolean hasRecovered(int id) {
         Machine machine = cluster.machineOf(id);
         RunningNode node = machine.running();
+        if (!isLetIn(machine)) {
+            writtenAtRecovery.remove(node);
+            return false;
+        }
+        if (node == null) {
+            return !machine.isMember();
+        }
+        return node.store().synced()
+                >= writtenAtRecovery.computeIfAbsent(node, _ -> node.store().written());
+    }
+
+    private boolean isLetIn(Machine machine) {
+        int id = machine.id();
         if (cluster.machinesOf(id).stream().filter(Machine::isMember).count() > 1
-                || !cluster.health().stuckGroups().isEmpty()
-                || (machine.isMember()
-                        && (node == null || node.store().synced() < node.store().written()))) {
+                || !cluster.health().stuckGroups().isEmpty()) {
             return false;
         }
         List<Integer> recovered = machine.replicas().stream()
