@@ -314,6 +314,7 @@ public final class Node {
                 credentials.get(),
                 counters.snapshot(),
                 outside.store().logBytes(),
+                outside.store().writtenBytes(),
                 groups.digestsCompared(),
                 groups.digestMismatches());
     }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 /**
  * What a node says of itself.
  *
+ * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
  */
 public record NodeStatus(
@@ -25,6 +26,7 @@ public record NodeStatus(
         CredentialStatus credentials,
         Map<PathEvent, Long> events,
         long logBytes,
+        long logBytesWritten,
         long digestsCompared,
         long digestMismatches) {
 
@@ -56,6 +58,7 @@ public record NodeStatus(
             out.varint(count(event));
         }
         return out.varint(logBytes)
+                .varint(logBytesWritten)
                 .varint(digestsCompared)
                 .varint(digestMismatches)
                 .toArray();
@@ -76,6 +79,7 @@ public record NodeStatus(
                 Pressure.read(in),
                 CredentialStatus.read(in),
                 readEvents(in),
+                in.varint(),
                 in.varint(),
                 in.varint(),
                 in.varint());

@@ -68,6 +68,11 @@ public final class FrozenStore implements Store {
     public void flush() {}
 
     @Override
+    public long writtenBytes() {
+        return 0;
+    }
+
+    @Override
     public long unsyncedBytes() {
         return 0;
     }

@@ -154,6 +154,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long writtenBytes() {
+        return writtenBytes;
+    }
+
+    @Override
     public long unsyncedBytes() {
         return writtenBytes - synced.bytes();
     }

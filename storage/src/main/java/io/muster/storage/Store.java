@@ -51,6 +51,9 @@ public interface Store {
     /** Starts to sync what has been written. If a sync is under way, the next starts as soon as it ends. */
     void flush();
 
+    /** Bytes of log written since the store was opened. */
+    long writtenBytes();
+
     /** Bytes written and not yet durable. */
     long unsyncedBytes();
 

@@ -86,6 +86,7 @@ final class Metrics {
         gauge("holding_back_seconds", "For how long that has gone on without a break.", pressure.heldBackSeconds());
         status.events().forEach((event, count) -> counter(event.label() + "_total", event.description(), count));
         gauge("log_bytes", "The size of the write-ahead log.", status.logBytes());
+        counter("log_written_bytes_total", "Bytes added to the write-ahead log.", status.logBytesWritten());
         gauge("map_version", "The version of the cluster map that the node has.", status.mapVersion());
         gauge(
                 "groups_unsettled",

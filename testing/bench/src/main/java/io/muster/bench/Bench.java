@@ -18,10 +18,14 @@ import java.util.function.Supplier;
 public final class Bench {
     private Bench() {}
 
-    /** Runs on a cluster. The supplier makes a new builder each time, and the log gets progress. */
-    public static Report run(Supplier<Muster.Builder> clients, BenchOptions options, PrintWriter log)
+    /** Runs on a cluster. The first supplier makes a new builder each time, and the log gets progress. */
+    public static Report run(
+            Supplier<Muster.Builder> clients,
+            Supplier<Map<Integer, Long>> logBytesWritten,
+            BenchOptions options,
+            PrintWriter log)
             throws InterruptedException {
-        try (ClusterSite site = new ClusterSite(clients, options, log)) {
+        try (ClusterSite site = new ClusterSite(clients, logBytesWritten, options, log)) {
             return options.kind() == BenchOptions.Kind.METHODS
                     ? Methods.run(site, options, log)
                     : run(site, options, log);

@@ -17,6 +17,7 @@ public final class BenchOptions {
     private static final int MAX_BYTES = 16 << 20;
     private static final int MAX_OBJECTS = 60_000_000;
     private static final int MAX_WORKERS = 1_000_000;
+    private static final int MAX_SPREAD_MILLIS = 30_000;
     private static final int MAX_SECONDS = 7 * 24 * 3600;
 
     /** The workloads, with their default number of objects and rate. A rate of 0 is closed loop. */
@@ -93,6 +94,12 @@ public final class BenchOptions {
             description =
                     "For round, tasks and allreduce: adds R small calls a second on the workers' connections, reported apart.")
     private int beside;
+
+    @Option(
+            names = "--spread",
+            paramLabel = "MS",
+            description = "For round, tasks and allreduce: workers arrive evenly over MS milliseconds (default: 0).")
+    private int spread;
 
     @Option(
             names = "--one-by-one",
@@ -179,6 +186,8 @@ public final class BenchOptions {
         requireOnlyFor("--values", values != null, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
         requireRange("--beside", beside, 0, 100_000_000);
         requireOnlyFor("--beside", beside > 0, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
+        requireRange("--spread", spread, 0, MAX_SPREAD_MILLIS);
+        requireOnlyFor("--spread", spread > 0, Kind.ROUND, Kind.TASKS, Kind.ALLREDUCE);
         requireOnlyFor("--one-by-one", oneByOne, Kind.ROUND);
         requireOnlyFor("--parked", parked > 0, Kind.MIX, Kind.HOT, Kind.SPREAD);
         requireOnlyFor("--even", even, Kind.SPREAD);
@@ -206,7 +215,7 @@ public final class BenchOptions {
         return "%s --workers %d --connections %d --rate %d --objects %d --bytes %d --parked %d --bulk %d in %d parts"
                         .formatted(kind, workers, connections(), rate(), objects(), bytes(), parked, bulk, parts())
                 + " for " + warmup + " + " + seconds() + " s" + (even ? " --even" : "") + (record ? " --record" : "")
-                + " --values " + values() + " --beside " + beside;
+                + " --values " + values() + " --beside " + beside + " --spread " + spread;
     }
 
     public Kind kind() {
@@ -239,6 +248,10 @@ public final class BenchOptions {
 
     public int beside() {
         return beside;
+    }
+
+    public Duration spread() {
+        return Duration.ofMillis(spread);
     }
 
     public boolean oneByOne() {

@@ -22,6 +22,8 @@ class BenchTest {
             1, round --bytes 64
             1, round --connections 2
             3, round
+            2, round --spread 20
+            1, allreduce --spread 20
             1, round --bytes 256 --values double --objects 3 --beside 2000
             2, round --bytes 64 --values double --beside 2000
             1, mix --objects 50 --rate 5000 --parked 10 --bulk 1
@@ -50,6 +52,16 @@ class BenchTest {
                 assertThat(report.figures()).isEqualTo(reports.getFirst().figures());
                 assertThat((Double) report.figures().get("max_ms")).isPositive();
             });
+        }
+    }
+
+    @Test
+    void aSpreadRoundLastsUntilItsLastWorkerIsDue() {
+        try (FakeStore store = new FakeStore(Fault.NONE, "", 0)) {
+            Report report = runFleet(store, 1, "round --spread 40").getFirst();
+
+            assertThat((Double) report.figures().get("round_p50_ms")).isGreaterThan(20);
+            assertThat(report.figures()).containsKeys("release_p50_ms", "log_bytes_per_round");
         }
     }
 

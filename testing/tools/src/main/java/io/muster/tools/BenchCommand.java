@@ -8,12 +8,15 @@ import io.muster.cli.ClusterOptions;
 import io.muster.cli.CommandFailure;
 import io.muster.cli.Json;
 import io.muster.cli.Survey;
+import io.muster.client.MusterException;
+import io.muster.node.NodeStatus;
 import io.muster.placement.ReplicaReport;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,15 +56,32 @@ final class BenchCommand implements Callable<Integer> {
     }
 
     private Map<Integer, Long> termsByGroup() {
+        return statuses()
+                .flatMap(status -> status.replicas().stream())
+                .collect(Collectors.toMap(ReplicaReport::group, ReplicaReport::term, Math::max));
+    }
+
+    /** A cluster that cannot be reached costs the report this one figure. */
+    private Map<Integer, Long> logBytesWritten() {
+        try {
+            return statuses().collect(Collectors.toMap(NodeStatus::node, NodeStatus::logBytesWritten));
+        } catch (CommandFailure | MusterException e) {
+            return Map.of();
+        }
+    }
+
+    private Stream<NodeStatus> statuses() {
         return new Survey(cluster.addresses(), cluster::client, Survey.USUAL_TIMEOUT)
-                .take().statuses().values().stream()
-                        .flatMap(status -> status.replicas().stream())
-                        .collect(Collectors.toMap(ReplicaReport::group, ReplicaReport::term, Math::max));
+                .take().statuses().values().stream();
     }
 
     private Report run() throws InterruptedException {
         try {
-            return Bench.run(cluster::client, options, new PrintWriter(System.err, true, System.err.charset()));
+            return Bench.run(
+                    cluster::client,
+                    this::logBytesWritten,
+                    options,
+                    new PrintWriter(System.err, true, System.err.charset()));
         } catch (FleetException e) {
             throw CommandFailure.refused(String.valueOf(e.getMessage()));
         } catch (CompletionException e) {

@@ -8,6 +8,7 @@ import io.muster.client.Namespaces;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
@@ -18,15 +19,21 @@ public final class ClusterSite implements Site, AutoCloseable {
     private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
 
     private final Supplier<Muster.Builder> clients;
+    private final Supplier<Map<Integer, Long>> logBytesWritten;
     private final BenchOptions options;
     private final PrintWriter log;
     private final Muster owner;
     private final Namespace namespace;
 
     /** The supplier makes a new builder each time, which knows how to reach the cluster. */
-    public ClusterSite(Supplier<Muster.Builder> clients, BenchOptions options, PrintWriter log)
+    public ClusterSite(
+            Supplier<Muster.Builder> clients,
+            Supplier<Map<Integer, Long>> logBytesWritten,
+            BenchOptions options,
+            PrintWriter log)
             throws InterruptedException {
         this.clients = clients;
+        this.logBytesWritten = logBytesWritten;
         this.options = options;
         this.log = log;
         owner = clients.get().connect();
@@ -70,6 +77,11 @@ public final class ClusterSite implements Site, AutoCloseable {
     @Override
     public Caller connectAs(String name) {
         return new ClusterCaller(client().clientName(name).connect(), true);
+    }
+
+    @Override
+    public Map<Integer, Long> logBytesWritten() {
+        return logBytesWritten.get();
     }
 
     @Override

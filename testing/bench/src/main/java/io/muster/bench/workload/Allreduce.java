@@ -28,7 +28,7 @@ final class Allreduce extends NamedWorkers {
     public void start() {
         Round first = lockstep.firstRound();
         for (int i = 0; i < numbers.length; i++) {
-            contribute(i, callers().get(i), first);
+            begin(i, callers().get(i), first);
         }
     }
 
@@ -42,11 +42,16 @@ final class Allreduce extends NamedWorkers {
         return new Plan(histograms, pool.digestOfSum(times));
     }
 
+    private void begin(int worker, Caller caller, Round round) {
+        round.whenDue(numbers[worker], () -> contribute(worker, caller, round));
+    }
+
     private void contribute(int worker, Caller caller, Round round) {
         Plan plan = plans.computeIfAbsent(round.number, this::draw);
         Caller.Party party = new Caller.Party(NAME, run.options().workers(), numbers[worker], round.number);
         round.whenMayArrive(worker == 0, () -> {
             Completion completion = lockstep.then(() -> endRound(worker, caller, round));
+            round.countArrival();
             pool.reduceToDigest(
                             caller,
                             party,
@@ -67,17 +72,18 @@ final class Allreduce extends NamedWorkers {
     }
 
     private void endRound(int worker, Caller caller, Round round) {
+        round.countRelease();
         Round next = round.next();
         if (round.pastLast() == 0) {
             lockstep.workerStopped();
         } else {
-            beginRound(caller, next.number, () -> contribute(worker, caller, next));
+            beginRound(caller, next.number, () -> begin(worker, caller, next));
         }
     }
 
     @Override
     public void audit(Summary own) {
-        lockstep.addTo(own);
+        addTimings(own);
         if (!lockstep.awaitEnd()) {
             own.add(Sweep.INCOMPLETE, 1);
         }
@@ -85,8 +91,6 @@ final class Allreduce extends NamedWorkers {
 
     @Override
     public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
-        figures.put("bytes", run.options().bytes());
-        figures.put("values", run.options().values().toString());
-        lockstep.report(fleet, figures);
+        report(fleet, figures);
     }
 }

@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.HdrHistogram.ConcurrentHistogram;
-import org.HdrHistogram.Histogram;
 
 /**
  * Parties arrive again as soon as they are released, which gives rounds a second. After the window come a few rounds in
@@ -20,7 +18,6 @@ final class Barrier implements Workload {
 
     private final Run run;
     private final Lockstep lockstep;
-    private final Histogram releaseMicros = new ConcurrentHistogram(3);
 
     Barrier(Run run) {
         this.run = run;
@@ -54,9 +51,8 @@ final class Barrier implements Workload {
     }
 
     private void released(Round round, Caller party, boolean firstParty) {
-        long micros = isTimedRelease(round) ? round.releaseMicros() : -1;
-        if (micros >= 0) {
-            releaseMicros.recordValue(micros);
+        if (isTimedRelease(round)) {
+            round.countRelease();
         }
         if (round.pastLast() < PARKED_ROUNDS) {
             take(round.next(), party, firstParty);
@@ -78,13 +74,10 @@ final class Barrier implements Workload {
     @Override
     public void audit(Summary own) {
         lockstep.addTo(own);
-        own.timing("release").add(releaseMicros);
     }
 
     @Override
     public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
         lockstep.report(fleet, figures);
-        figures.put("release_p50_ms", fleet.millisAt("release", 50));
-        figures.put("release_max_ms", fleet.millisAt("release", 100));
     }
 }

@@ -6,6 +6,7 @@ import io.muster.bench.measure.Summary;
 import io.muster.bench.store.Caller;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -20,12 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class Lockstep {
     private static final String LAST_ROUND = "fleet/last-round";
 
+    /** A prime above any number of workers, so that multiplying their numbers by it shuffles them. */
+    private static final long SHUFFLE = 2_654_435_761L;
+
     private final Run run;
     private final Meter meter;
     private final int workers;
     private final AtomicInteger working;
     private final CompletableFuture<Boolean> endedInStep = new CompletableFuture<>();
     private final Histogram roundMicros = new ConcurrentHistogram(3);
+    private final Histogram releaseMicros = new ConcurrentHistogram(3);
+    private final LogGrowth logGrowth;
     private volatile long lastRound = Long.MAX_VALUE;
 
     Lockstep(Run run) {
@@ -33,6 +39,7 @@ final class Lockstep {
         meter = run.window().newMeter("");
         workers = (int) run.fleet().share(run.options().workers()).count();
         working = new AtomicInteger(workers);
+        logGrowth = new LogGrowth(run.site());
     }
 
     /** One round as this part sees it. */
@@ -69,9 +76,25 @@ final class Lockstep {
                     roundMicros.recordValue((begun.beganNanos - beganNanos) / 1000);
                     run.window().showRound(number, begun.beganNanos - beganNanos);
                 }
+                if (run.window().isWarm() && pastLast() < 0 && run.fleet().leads()) {
+                    logGrowth.beginRound(begun.number);
+                }
                 next = begun;
             }
             return begun;
+        }
+
+        /** Runs this at the worker's moment in the spread. The order differs from round to round. */
+        void whenDue(int worker, Runnable begin) {
+            long spreadNanos = run.options().spread().toNanos();
+            if (spreadNanos == 0) {
+                begin.run();
+                return;
+            }
+            int all = run.options().workers();
+            long rank = (worker + number * SHUFFLE % all) * SHUFFLE % all;
+            long delay = beganNanos + spreadNanos * rank / all - System.nanoTime();
+            CompletableFuture.delayedExecutor(delay, TimeUnit.NANOSECONDS).execute(begin);
         }
 
         /** The first worker holds the barrier until this part knows if the round is the last. */
@@ -83,11 +106,15 @@ final class Lockstep {
             }
         }
 
+        void countArrival() {
+            if (arrived.incrementAndGet() <= workers) {
+                lastArrivalNanos = System.nanoTime();
+            }
+        }
+
         void arrive(Caller caller, Runnable onRelease) {
             long sentNanos = System.nanoTime();
-            if (arrived.incrementAndGet() == workers) {
-                lastArrivalNanos = sentNanos;
-            }
+            countArrival();
             caller.await("step", run.options().workers(), run.options().deadline())
                     .whenComplete((round, failure) -> proceed(failure, () -> release(round, sentNanos, onRelease)));
         }
@@ -107,9 +134,11 @@ final class Lockstep {
             onRelease.run();
         }
 
-        /** Counts a release. For the part's last, returns the time since its last arrival; otherwise -1. */
-        long releaseMicros() {
-            return released.incrementAndGet() == workers ? (System.nanoTime() - lastArrivalNanos) / 1000 : -1;
+        /** The part's last release is timed from its last arrival. */
+        void countRelease() {
+            if (released.incrementAndGet() == workers && run.window().isWarm() && arrived.get() > 0) {
+                releaseMicros.recordValue((System.nanoTime() - lastArrivalNanos) / 1000);
+            }
         }
     }
 
@@ -180,6 +209,11 @@ final class Lockstep {
 
     void addTo(Summary own) {
         own.timing("round").add(roundMicros);
+        own.timing("release").add(releaseMicros);
+    }
+
+    long logBytesPerRound() {
+        return logGrowth.bytesPerRound();
     }
 
     void report(Summary fleet, Map<String, Object> figures) {
@@ -192,5 +226,7 @@ final class Lockstep {
         figures.put("round_p50_ms", fleet.millisAt("round", 50));
         figures.put("round_p99_ms", fleet.millisAt("round", 99));
         figures.put("round_max_ms", fleet.millisAt("round", 100));
+        figures.put("release_p50_ms", fleet.millisAt("release", 50));
+        figures.put("release_max_ms", fleet.millisAt("release", 100));
     }
 }

@@ -1,8 +1,10 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
+import io.muster.bench.measure.Summary;
 import io.muster.bench.store.Caller;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** This part's workers in a workload of rounds: named clients that checkpoint, unless they share connections. */
@@ -55,5 +57,17 @@ abstract class NamedWorkers implements Workload {
     @Override
     public final void finish() {
         lockstep.awaitEnd();
+    }
+
+    final void addTimings(Summary own) {
+        lockstep.addTo(own);
+        own.add("log bytes", lockstep.logBytesPerRound());
+    }
+
+    final void report(Summary fleet, Map<String, Object> figures) {
+        figures.put("bytes", run.options().bytes());
+        figures.put("values", run.options().values().toString());
+        lockstep.report(fleet, figures);
+        figures.put("log_bytes_per_round", fleet.sum("log bytes"));
     }
 }

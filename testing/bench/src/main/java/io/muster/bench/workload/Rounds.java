@@ -60,7 +60,7 @@ class Rounds extends NamedWorkers {
     }
 
     void begin(Worker worker) {
-        worker.claim();
+        worker.round.whenDue(worker.number, worker::claim);
     }
 
     /** Whether a wrong total after this round may be a later round's. */
@@ -109,12 +109,17 @@ class Rounds extends NamedWorkers {
                 merge(next, 0, nothing);
                 merge(next, 1, nothing);
             });
-            round.arrive(next, nothing);
+            round.arrive(next, round::countRelease);
             read(next);
         }
 
         private void arriveAndRead() {
-            round.whenMayArrive(first, () -> round.arrive(caller, () -> read(caller)));
+            round.whenMayArrive(
+                    first,
+                    () -> round.arrive(caller, () -> {
+                        round.countRelease();
+                        read(caller);
+                    }));
         }
 
         private void merge(Caller merger, int which, Runnable then) {
@@ -162,7 +167,7 @@ class Rounds extends NamedWorkers {
 
     @Override
     public void audit(Summary own) throws InterruptedException {
-        lockstep.addTo(own);
+        addTimings(own);
         if (!lockstep.awaitEnd()) {
             own.add(Sweep.INCOMPLETE, 1);
             return;
@@ -180,9 +185,7 @@ class Rounds extends NamedWorkers {
     @Override
     public void conclude(Summary fleet, Findings verdict, Map<String, Object> figures) {
         Sweep.checkBalance(indices, fleet, verdict);
-        figures.put("bytes", options.bytes());
-        figures.put("values", options.values().toString());
         figures.put("chained", isChained());
-        lockstep.report(fleet, figures);
+        report(fleet, figures);
     }
 }

@@ -30,8 +30,9 @@ final class TaskRounds extends Rounds {
                             run.options().workers(),
                             mapNames.get(RoundPlan.BUSIEST_MAP),
                             RoundPlan.KEYS.get(plan.key()),
-                            (task, merger) -> work(plan, task, merger))
+                            (task, merger) -> work(round, plan, task, merger))
                     .thenApply(total -> {
+                        round.countRelease();
                         round.next();
                         return pool.digestOf(total);
                     });
@@ -39,14 +40,21 @@ final class TaskRounds extends Rounds {
         });
     }
 
-    private CompletableFuture<?> work(RoundPlan plan, int task, Merger merger) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    for (int which = 0; which < RoundPlan.MERGES_PER_WORKER; which++) {
-                        merge(merger, plan, task, which);
-                    }
-                },
-                encoders);
+    /** It is the tasks that take their time, or the first worker to come would do them all. */
+    private CompletableFuture<?> work(Round round, RoundPlan plan, int task, Merger merger) {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        round.whenDue(
+                task,
+                () -> done.completeAsync(
+                        () -> {
+                            for (int which = 0; which < RoundPlan.MERGES_PER_WORKER; which++) {
+                                merge(merger, plan, task, which);
+                            }
+                            round.countArrival();
+                            return true;
+                        },
+                        encoders));
+        return done;
     }
 
     /** Others may do a slow worker's task. Once they have finished the next round too, they merge into its key again. */

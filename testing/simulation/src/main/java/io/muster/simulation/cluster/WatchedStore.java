@@ -108,6 +108,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long writtenBytes() {
+        return store.writtenBytes();
+    }
+
+    @Override
     public long unsyncedBytes() {
         return store.unsyncedBytes();
     }
