@@ -64,4 +64,5 @@ the links and the shared log. So a primary now logs a long call in pieces of 1 M
 Stored values are saved in pieces too.
 
 The cost is heap: a call still needs eleven times its size free, so 512 MiB is too small for 50 MB. Such a node reads the start of the frame, drops
-the rest and answers `FULL`. A home node still copies the call twice on its node thread to pass it on, and a primary its result.
+the rest and answers `FULL`. A call or result of 2 MiB or more is copied for its link by the bulk thread, so the node thread is left with one
+copy, to put a result together.

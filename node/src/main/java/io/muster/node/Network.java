@@ -1,5 +1,8 @@
 package io.muster.node;
 
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a node reaches its peers. Used on the node's own thread. */
@@ -12,6 +15,13 @@ public interface Network {
      * @param address where to send it, or null if that is not known. Each of a peer's addresses has links of its own.
      */
     void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length);
+
+    /** Like {@link #send}, for a packet in parts. They must not change, since they may be copied later by another thread. */
+    default void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
+        ByteWriter packet = new ByteWriter();
+        parts.forEach(part -> packet.raw(part.array(), part.position(), part.remaining()));
+        send(peer, address, lane, packet.array(), packet.size());
+    }
 
     /** What has been sent to the peer and has not left this node yet. */
     default long backlogBytes(int peer) {

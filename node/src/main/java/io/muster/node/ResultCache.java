@@ -77,7 +77,7 @@ final class ResultCache {
                 && cached.passedTo().add(next);
         passedOnSinceTick += carries ? result.remaining() : 0;
         replies.carrying(carries ? result : SharedReplies.NOTHING)
-                .write(junctions.beginOnward(passage, result.remaining()));
+                .write(junctions.beginOnward(passage, result.remaining()), junctions);
     }
 
     void tick() {

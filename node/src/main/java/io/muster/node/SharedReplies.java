@@ -1,5 +1,6 @@
 package io.muster.node;
 
+import io.muster.node.link.Junctions;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -24,14 +25,11 @@ record SharedReplies(int relay, long id, ByteReader carried, ByteReader tags) {
         return new SharedReplies(relay, id, result, tags);
     }
 
-    void write(ByteWriter out) {
+    /** The writer is the message that the junctions have just begun. */
+    void write(ByteWriter out, Junctions junctions) {
         out.varint(relay).i64(id);
-        write(out, carried);
-        write(out, tags);
-    }
-
-    private static void write(ByteWriter out, ByteReader bytes) {
-        out.varint(bytes.remaining()).raw(bytes.array(), bytes.position(), bytes.remaining());
+        junctions.writeBlob(carried);
+        out.varint(tags.remaining()).raw(tags.array(), tags.position(), tags.remaining());
     }
 
     private static ByteReader slice(ByteReader in) {

@@ -121,7 +121,7 @@ final class SharedResults {
             // The lane is that of the whole result, carried or not, so that no reply overtakes the result that it
             // names.
             new SharedReplies(relay, shared.id, carried, answered)
-                    .write(junctions.beginSharedReplies(node, result.remaining()));
+                    .write(junctions.beginSharedReplies(node, result.remaining()), junctions);
         }
     }
 

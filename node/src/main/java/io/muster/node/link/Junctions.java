@@ -73,7 +73,13 @@ public final class Junctions {
                 && clock.now() - remindedAt.get(primary) >= REMIND_MILLIS) {
             probe(primary, way, true); // A junction sends totals on as its own, so they do not show the way back.
         }
-        calls.write(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
+        calls.writeAddress(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
+        writeBlob(new ByteReader(calls.bytes(), calls.offset(), calls.length()));
+    }
+
+    /** As {@link Peers#writeBlob}. */
+    public void writeBlob(ByteReader bytes) {
+        peers.writeBlob(bytes);
     }
 
     /** For what this node has added up as a junction. */

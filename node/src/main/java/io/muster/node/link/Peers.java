@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.node.Lane;
 import io.muster.node.Network;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of a turn into one packet for each peer and lane, and notes when each peer was last heard. */
 public final class Peers {
     private static final int PACKET_BYTES = 512 << 10;
+
+    private static final int ATTACHED_BYTES = 2 << 20;
 
     /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones (O4). */
     private static final long REOPEN_AFTER_MILLIS = 1500;
@@ -64,6 +67,12 @@ public final class Peers {
         final ByteWriter packet = new ByteWriter();
         boolean mayWait;
 
+        /** A large payload that is only pointed to, and its place in the packet. */
+        @Nullable
+        ByteReader attached;
+
+        int attachedAt;
+
         Outbox(int node, Lane lane) {
             this.node = node;
             this.lane = lane;
@@ -102,7 +111,7 @@ public final class Peers {
 
     /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
     public ByteWriter begin(int node, Lane lane, Topic topic) {
-        if (lastBegun != null && lastBegun.packet.size() >= PACKET_BYTES) {
+        if (lastBegun != null && (lastBegun.packet.size() >= PACKET_BYTES || lastBegun.attached != null)) {
             send(lastBegun); // Or a largest call would be held once for each peer.
         }
         Peer peer = peer(node);
@@ -120,6 +129,18 @@ public final class Peers {
         }
         outbox.mayWait &= topic.mayWait();
         return packet.u8(topic.code());
+    }
+
+    /** Adds a length and bytes to the message that was begun last. They must not change: many are not copied here. */
+    public void writeBlob(ByteReader bytes) {
+        Outbox outbox = requireNonNull(lastBegun);
+        outbox.packet.varint(bytes.remaining());
+        if (bytes.remaining() < ATTACHED_BYTES || outbox.attached != null || outbox.node == self) {
+            outbox.packet.raw(bytes.array(), bytes.position(), bytes.remaining());
+        } else {
+            outbox.attached = new ByteReader(bytes.array(), bytes.position(), bytes.remaining());
+            outbox.attachedAt = outbox.packet.size();
+        }
     }
 
     /** Starts a message that the peer can get only together with the watermarks of these nodes. */
@@ -217,6 +238,15 @@ public final class Peers {
         }
         if (outbox.node == self) {
             toSelf.accept(packet.toArray());
+        } else if (outbox.attached != null) {
+            byte[] rest = packet.toArray();
+            int at = outbox.attachedAt;
+            network.send(
+                    outbox.node,
+                    addressOf(outbox.node),
+                    outbox.lane,
+                    List.of(new ByteReader(rest, 0, at), outbox.attached, new ByteReader(rest, at, rest.length - at)));
+            outbox.attached = null;
         } else if (outbox.mayWait) {
             network.sendSoon(outbox.node, addressOf(outbox.node), outbox.lane, packet.array(), packet.size());
         } else {

@@ -21,6 +21,11 @@ public record CallSection(int group, Envelopes.Kind kind, byte[] bytes, int offs
     }
 
     public void write(ByteWriter out) {
-        out.varint(group).varint(kind.code()).varint(length).raw(bytes, offset, length);
+        writeAddress(out).varint(length).raw(bytes, offset, length);
+    }
+
+    /** What comes before the length and the envelopes. */
+    public ByteWriter writeAddress(ByteWriter out) {
+        return out.varint(group).varint(kind.code());
     }
 }

@@ -20,13 +20,18 @@ public final class Outbox {
 
     /** Adds the bytes behind their 32-bit length. */
     public void addFrame(byte[] source, int length) {
+        beginFrame(length);
+        add(source, 0, length);
+    }
+
+    /** Adds the length of a frame whose bytes are to follow. */
+    public void beginFrame(int length) {
         ByteBuf last = chunks.peekLast();
         if (last == null || last.writableBytes() < Integer.BYTES) {
             last = addChunk(Integer.BYTES + length + bytes);
         }
         last.writeIntLE(length);
         bytes += Integer.BYTES;
-        add(source, 0, length);
     }
 
     /** Hands over all its bytes, without a copy. */

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,17 @@ final class BulkLinks {
     }
 
     void send(int peer, @Nullable String address, byte[] packet, int length) {
-        Route route = routeTo(peer);
         Outbox framed = new Outbox();
         framed.addFrame(packet, length);
+        send(peer, address, length, () -> framed);
+    }
+
+    /** The packet is framed on the peer's thread. */
+    void send(int peer, @Nullable String address, int length, Supplier<Outbox> framing) {
+        Route route = routeTo(peer);
         route.handedOver.addAndGet(length);
         route.shard.thread.execute(() -> {
-            route.shard.network.send(peer, address, Lane.BULK, framed);
+            route.shard.network.send(peer, address, Lane.BULK, framing.get());
             route.shard.backedUp.add(route);
             route.shard.publishBacklog(route);
             route.handedOver.addAndGet(-length);

@@ -3,6 +3,7 @@ package io.muster.server.peer;
 import io.muster.node.Lane;
 import io.muster.node.Network;
 import io.muster.placement.Member;
+import io.muster.protocol.ByteReader;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Outbox;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's links to its peers: one for each peer, address and lane, opened on demand. Two processes that claim to
@@ -108,6 +110,22 @@ public final class PeerNetwork implements Network {
             bulk.send(peer, address, packet, length);
         } else {
             peer(peer, address).link(lane).send(packet, length, mayWait);
+        }
+    }
+
+    @Override
+    public void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
+        int length = parts.stream().mapToInt(ByteReader::remaining).sum();
+        Supplier<Outbox> framing = () -> {
+            Outbox framed = new Outbox();
+            framed.beginFrame(length);
+            parts.forEach(part -> framed.add(part.array(), part.position(), part.remaining()));
+            return framed;
+        };
+        if (bulk != null && lane == Lane.BULK) {
+            bulk.send(peer, address, length, framing);
+        } else {
+            send(peer, address, lane, framing.get());
         }
     }
 
