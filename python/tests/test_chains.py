@@ -147,7 +147,7 @@ def test_a_chain_whose_caller_is_cancelled_just_as_it_ends_can_be_repeated(run):
         (lambda chain: chain.queue("jobs").take(limit=1), RuntimeError),
         (lambda chain: chain.value("odd").set(object()), DidNotHappenError),
         (lambda chain: [chain.counter("sum").add() for _ in range(1024)], DidNotHappenError),
-        (lambda chain: [chain.value(name).set(bytes(9 << 20)) for name in "ab"], DidNotHappenError),
+        (lambda chain: [chain.value(name).set(bytes(33 << 20)) for name in "ab"], DidNotHappenError),
     ],
 )
 def test_a_chain_that_is_misused_or_too_large_is_not_sent_and_takes_no_numbers(run, ada, misuse, error):
