@@ -2,26 +2,20 @@ package io.muster.node.group;
 
 import static io.muster.protocol.Invariants.invariant;
 
-import io.muster.node.link.Leadership;
 import io.muster.node.relay.CallSection;
 import io.muster.node.relay.LoneCaller;
 import io.muster.placement.ReplicaReport;
-import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
-import io.muster.replication.LegacyForces;
 import io.muster.replication.Log;
 import io.muster.replication.Membership;
 import io.muster.replication.Message;
-import io.muster.replication.Position;
 import io.muster.replication.Replica;
 import io.muster.state.GroupState;
 import io.muster.state.Replies;
 import io.muster.state.Room;
 import io.muster.storage.Store;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,6 +38,7 @@ public final class Group {
     final Replica replica;
     final GroupHost host;
     final Audit audit;
+    final LeadershipNotices notices;
     final RoomOffer offer = new RoomOffer();
     final Pieces pieces = new Pieces();
 
@@ -56,9 +51,7 @@ public final class Group {
 
     private final Services services;
     private final Groups groups;
-
-    /** Nodes to tell of the next change of primary or range. */
-    private final IntSet interested = new IntOpenHashSet();
+    private final SplitEntries splits;
 
     private @Nullable LazyState state;
     private @Nullable Primary primary;
@@ -69,9 +62,6 @@ public final class Group {
 
     /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
     private boolean wentAside;
-
-    private long announcedTerm;
-    private int announcedPrimary = Replica.NOBODY;
 
     Group(
             Services services,
@@ -89,6 +79,8 @@ public final class Group {
         host = new GroupHost(services, groups, id, offer, record);
         replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
         audit = new Audit(services, groups, this);
+        notices = new LeadershipNotices(services, groups, this);
+        splits = new SplitEntries(services, groups, this);
     }
 
     public int id() {
@@ -193,7 +185,7 @@ public final class Group {
         if (primary == null) {
             tellLeadership(from);
         } else {
-            interested.add(from);
+            notices.subscribe(from);
             primary.accept(calls.kind(), calls.bytes(), calls.offset(), calls.length());
         }
     }
@@ -218,8 +210,8 @@ public final class Group {
     }
 
     void tellLeadership(int node) {
-        interested.add(node);
-        sendLeadership(node);
+        notices.subscribe(node);
+        notices.tell(node);
     }
 
     void tick() {
@@ -302,8 +294,8 @@ public final class Group {
                 case Commands.PIECE -> pieces.add(entry);
                 case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
                 case Commands.CALLS -> applyCalls(entry);
-                case Commands.SPLIT -> applySplit(entry);
-                case Commands.LEGACY_CEDE -> applyCession(entry);
+                case Commands.SPLIT -> splits.applySplit(entry);
+                case Commands.LEGACY_CEDE -> splits.applyCession(entry);
                 case Commands.ROUNDS ->
                     state().applyRounds(entry.body(), primary == null ? Replies.NONE : services.replies());
                 case Commands.AUDIT -> groups.snapshots.audit(this);
@@ -350,7 +342,7 @@ public final class Group {
     /** Tells those who send calls here to look elsewhere. */
     void retire() {
         retired = true;
-        interested.forEach(node -> groups.sendLeadership(node, id, Leadership.UNKNOWN));
+        notices.tellAllToLookElsewhere();
     }
 
     private void adopt(Store.SnapshotWriter snapshot, long index, boolean keepLater) {
@@ -406,60 +398,12 @@ public final class Group {
         }
     }
 
-    private void applySplit(Entry entry) {
-        int slot = entry.body().natural();
-        if (canSplitAt(slot, replica.log().membershipAt(appliedIndex))) {
-            splitOff(slot, LegacyForces.birthBy(entry));
-        }
-    }
-
-    private void applyCession(Entry entry) {
-        Position standIn = LegacyForces.standIn(replica.log().termAt(appliedIndex - 1), id, entry);
-        for (ByteReader slots = entry.body(); slots.hasMore(); ) {
-            int slot = slots.natural();
-            if (slot < end()) {
-                splitOff(slot, standIn);
-            }
-        }
-    }
-
-    private void splitOff(int slot, Position birth) {
-        Membership membership = replica.log().membershipAt(appliedIndex);
-        groups.snapshots.cancel(this);
-        replica.saveCommit(); // Before anything of the child's, so that a restart replays this far and finds its state.
-        GroupState upper = state().splitOff(slot);
-        if (membership.isVoter(services.self())) {
-            Membership founders = Membership.founding(membership.voters(), membership.planVersion());
-            groups.lifecycle.addChild(this, upper, new SnapshotHeader(birth, founders));
-        }
-        if (primary != null) {
-            primary.leader.announceCommit();
-            interested.forEach(this::sendLeadership);
-        }
-    }
-
     private void noticeLeadership() {
         Leader leader = replica.leader();
         if (leader != (primary == null ? null : primary.leader)) {
             primary = leader == null ? null : new Primary(services, this, leader);
         }
-        int leaderId = replica.leaderId();
-        if (leaderId == announcedPrimary && (leaderId == Replica.NOBODY || replica.term() == announcedTerm)) {
-            return;
-        }
-        announcedPrimary = leaderId;
-        announcedTerm = replica.term();
-        groups.onNewPrimary(this);
-        interested.add(services.self());
-        interested.forEach(this::sendLeadership);
-        if (leaderId != Replica.NOBODY && primary == null) {
-            interested.clear();
-        }
-    }
-
-    private void sendLeadership(int node) {
-        List<Integer> voters = replica.log().membership().voters();
-        groups.sendLeadership(node, id, new Leadership(replica.term(), replica.leaderId(), end(), voters));
+        notices.tellAllOfNewPrimary();
     }
 
     private void asPrimary(Consumer<Primary> action) {
