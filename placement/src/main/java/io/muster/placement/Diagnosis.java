@@ -96,7 +96,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"
                         : addresses(absent) + ". Start that node if you can. Otherwise, if")
-                + " no folder was put back from a copy, run " + commands + ", which loses nothing. If one was, "
+                + " no folder was put back from a copy, run " + commands
+                + ", which loses nothing. If one was, or that does not help, "
                 + SALVAGE + ".";
     }
 

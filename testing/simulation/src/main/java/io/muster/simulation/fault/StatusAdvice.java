@@ -34,7 +34,7 @@ public final class StatusAdvice {
         return !stuck.isEmpty()
                 && stuck.stream()
                         .allMatch(group -> (group.advice().contains("muster salvage") || isToRestore(group))
-                                && harmed.containsAll(group.disksToTrust())
+                                && (harmed.containsAll(group.disksToTrust()) || mayHaveThreeCommitted(health, group))
                                 && harmed.stream()
                                         .allMatch(node -> group.waitingFor().contains(node)
                                                 || health.votersOf(group.group())
@@ -58,6 +58,11 @@ public final class StatusAdvice {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** If a fourth voter's promotion was not committed, the two disks were a majority, and vouching for it cannot help. */
+    private static boolean mayHaveThreeCommitted(ClusterHealth health, StuckGroup group) {
+        return health.votersOf(group.group()).size() == 4;
     }
 
     /** A child's only copies may have been on the two disks, if its third voter missed the split. */
