@@ -1,12 +1,14 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.Arguments;
+import io.muster.objects.Invocation;
+import io.muster.objects.Results;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.PackedLongs;
 import java.util.List;
-import java.util.function.BiConsumer;
 
-/** Reads a set from an image of format 2, as far as is needed to know how it ended. */
-record Format2Set(boolean joined, int count, int next, String abortMessage, boolean deleted) {
+/** Reads a set from an image or a log of format 2, as far as is needed to know which of its tasks are done. */
+final class Format2Set {
     static final int PROGRESS = 1;
 
     private static final long NO_PLAN = -1;
@@ -15,21 +17,48 @@ record Format2Set(boolean joined, int count, int next, String abortMessage, bool
     private static final int WRITTEN = 4;
     private static final List<Integer> IDLE_WORKERS = List.of(5, 6);
 
+    private Format2Set() {}
+
+    /** A worker called {@code commit ID TASK} before it made a task's writes, and {@code finish} after. */
+    static void replay(SetState set, Arguments arguments, Invocation call) {
+        Schedule schedule = set.schedule;
+        if (call.method().equals("join")) {
+            int wanted = SetState.readCount(arguments);
+            set.requireLive(wanted);
+            set.join(wanted, set.joined ? schedule : new Schedule(wanted), call.now());
+        } else if (schedule != null) {
+            arguments.integer("ID");
+            int task = (int) arguments.integer("TASK", 0, set.count - 1L);
+            if (call.method().equals("commit") && !schedule.isWon(task)) {
+                set.cutOff.add(task);
+            } else if (set.cutOff.remove(task)) {
+                schedule.win(task, call.now());
+                set.done++;
+            }
+        }
+        call.complete(Results.NULL);
+    }
+
     static boolean hasTag(int tag) {
         return tag == TASK || tag == LEASE || tag == WRITTEN || IDLE_WORKERS.contains(tag);
     }
 
-    static Format2Set read(ByteReader in) {
-        boolean joined = in.varint() != 0;
-        int count = (int) in.signed();
-        int next = in.natural();
+    /** Every task that was handed out is taken for done, until a later record says that it is open. */
+    static void restoreProgress(SetState set, ByteReader in) {
+        set.joined = in.varint() != 0;
+        set.count = (int) in.signed();
+        set.done = in.natural();
         in.bool();
         skipNumbers(in, 6);
-        return new Format2Set(joined, count, next, in.text(), in.bool());
+        String aborted = in.text();
+        set.abortMessage = aborted.isEmpty() ? null : aborted;
+        set.deleted = in.bool();
+        if (set.joined && aborted.isEmpty() && set.done < set.count) {
+            set.schedule = Schedule.withWon(set.count, set.done);
+        }
     }
 
-    /** Steps over one of the other records, and passes on the number of a task that was open and whether it was committed. */
-    static void readOther(int tag, ByteReader in, BiConsumer<Integer, Boolean> openTask) {
+    static void restoreOther(SetState set, int tag, ByteReader in) {
         if (tag == WRITTEN) {
             in.text();
         } else if (IDLE_WORKERS.contains(tag)) {
@@ -41,12 +70,22 @@ record Format2Set(boolean joined, int count, int next, String abortMessage, bool
             skipNumbers(in, 2);
             if (tag == TASK) {
                 skipNumbers(in, 2);
-                boolean committed = in.signed() != NO_PLAN;
+                reopen(set, task, in.signed() != NO_PLAN);
                 in.bool();
                 PackedLongs.read(in);
-                openTask.accept(task, committed);
             }
         }
+    }
+
+    private static void reopen(SetState set, int task, boolean committed) {
+        if (set.abortMessage == null) {
+            set.schedule = set.schedule == null ? Schedule.withWon(set.count, set.done) : set.schedule;
+            set.schedule.open(task);
+            if (committed) {
+                set.cutOff.add(task);
+            }
+        }
+        set.done--;
     }
 
     private static void skipNumbers(ByteReader in, int count) {

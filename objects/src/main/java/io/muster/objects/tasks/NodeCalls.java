@@ -1,0 +1,142 @@
+package io.muster.objects.tasks;
+
+import io.muster.objects.Arguments;
+import io.muster.objects.Invocation;
+import io.muster.objects.Refusal;
+import io.muster.objects.Results;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * The methods that a home node calls for many of its workers at once:
+ *
+ * <ul>
+ *   <li>{@code grant COUNT (WORKER CLAIM)...}: null if all are done, or a vector of the number of unclaimed tasks and,
+ *       for each claim, how many tasks it gets and which.
+ *   <li>{@code decide COUNT BATCH TASKS RECEIPTS}: a vector of 1 if the batch is committed or 0 if it never will be, the
+ *       number of unclaimed tasks, and those of its tasks that others have won.
+ *   <li>{@code applied BATCH [ERROR]}: whether all are done.
+ *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
+ * </ul>
+ */
+record NodeCalls(SetState set) {
+    void grant(Arguments arguments, Invocation call) {
+        int wanted = SetState.readCount(arguments);
+        List<Claim> claims = new ArrayList<>();
+        while (arguments.hasMore()) {
+            claims.add(Claim.read(arguments.integer("WORKER"), arguments));
+        }
+        set.requireLive(wanted);
+        Schedule live = set.joined ? set.schedule : new Schedule(wanted);
+        call.reserve(live == null ? 0 : live.bytesFor(claims));
+        set.join(wanted, live, call.now());
+        if (live == null || set.isDone()) {
+            call.complete(Results.NULL);
+            return;
+        }
+        long[] grants = new long[1 + claims.size()];
+        try {
+            if (!set.cutOff.isEmpty()) {
+                set.abort("a task's writes were cut off before the cluster was upgraded, and cannot be finished", call);
+            } else {
+                grants = grantEach(claims, live, call.now());
+            }
+        } catch (Schedule.Hopeless e) {
+            set.abort(String.valueOf(e.getMessage()), call); // The workers get no tasks, and learn why when they wait.
+        }
+        call.complete(Values.result(grants));
+    }
+
+    private long[] grantEach(List<Claim> claims, Schedule live, long now) throws Schedule.Hopeless {
+        live.reviewIfDue(now);
+        LongStream.Builder result = LongStream.builder().add(0);
+        for (Claim claim : claims) {
+            List<OpenTask> tasks = live.grant(claim, now);
+            result.add(tasks.size());
+            tasks.forEach(task -> result.add(task.index));
+            if (!tasks.isEmpty()) {
+                set.watchers.onGrant();
+            }
+        }
+        long[] grants = result.build().toArray();
+        grants[0] = live.unclaimed();
+        return grants;
+    }
+
+    void decide(Arguments arguments, Invocation call) {
+        int wanted = SetState.readCount(arguments);
+        long batch = arguments.integer("BATCH");
+        long[] tasks = arguments.longs("TASKS");
+        long[] receipts = arguments.longs("RECEIPTS");
+        arguments.end();
+        Schedule live = set.schedule;
+        long[] lost = {};
+        boolean committed = set.commits.isPending(batch);
+        if (!committed) {
+            set.requireLive(wanted);
+            requireTasks(tasks, arguments);
+            lost = Arrays.stream(tasks)
+                    .filter(task -> live == null || live.isWon((int) task))
+                    .toArray();
+            committed = lost.length == 0 && !set.commits.wasGivenUp(batch);
+            if (committed && live != null) {
+                call.reserve(receipts.length <= 64 ? 0 : Commits.bytesOf(receipts));
+                Arrays.stream(tasks).forEach(task -> live.win((int) task, call.now()));
+                set.commits.commit(batch, tasks.length, receipts, call.now());
+                set.done += receipts.length == 0 ? set.commits.complete(batch) : 0;
+            } else if (live != null && lost.length < tasks.length) {
+                live.onSentBack(call.now());
+            }
+        }
+        LongStream head = LongStream.of(committed ? 1 : 0, live == null ? 0 : live.unclaimed());
+        call.complete(Values.result(LongStream.concat(head, Arrays.stream(lost)).toArray()));
+    }
+
+    private void requireTasks(long[] tasks, Arguments arguments) {
+        if (!set.joined || !set.cutOff.isEmpty()) {
+            throw new Refusal(Status.FAILED, "no task has been handed out");
+        }
+        long[] sorted = tasks.clone();
+        Arrays.sort(sorted);
+        boolean valid = sorted.length > 0 && sorted[0] >= 0 && sorted[sorted.length - 1] < set.count;
+        for (int i = 1; i < sorted.length; i++) {
+            valid &= sorted[i - 1] < sorted[i];
+        }
+        if (!valid) {
+            throw arguments.bad("TASKS must hold some of the set's tasks, each once");
+        }
+    }
+
+    /** A batch that was committed is applied even if the set has been aborted since, so that no task is left half done. */
+    void applied(Arguments arguments, Invocation call) {
+        long batch = arguments.integer("BATCH");
+        String error = arguments.hasMore() ? arguments.text("ERROR") : null;
+        arguments.end();
+        int tasks = set.commits.complete(batch);
+        if (error == null) {
+            set.done += tasks;
+        } else if (tasks > 0) {
+            set.abort(error, call);
+        }
+        call.complete(Results.of(set.isDone()));
+    }
+
+    /** A worker that still renews its lease may be sending the rest of a large attempt. */
+    boolean settle(Arguments arguments) {
+        long batch = arguments.integer("BATCH");
+        long worker = arguments.integer("WORKER");
+        arguments.end();
+        if (set.commits.isPending(batch)
+                || (set.schedule != null && set.schedule.isWorking(worker) && !set.commits.wasGivenUp(batch))) {
+            return true;
+        }
+        if (set.abortMessage == null && !set.isDone()) {
+            set.commits.giveUp(batch);
+        }
+        return false;
+    }
+}
