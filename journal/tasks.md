@@ -45,6 +45,20 @@ Counter-examples found on paper, beyond those that the design came with:
 | A backup is taken while a deployed type's write is waiting to run, and a restore drops waiting calls. | The piece notes each write's end, and makes the others again after a restore. |
 | The node that holds a batch is cut off, but its workers' calls are waiting for no group, so nobody tells them to leave. | A stuck call of the node's own sends its members on. |
 
+Ten bugs were planted, each with the tests and 100 seeds run on it. All were caught.
+
+| Bug | Failing seeds | Also caught by |
+|---|---|---|
+| Won tasks are not checked | 28 | the set's tests, a story |
+| A set is done at the commit | 25 | the same |
+| A batch that was given up commits | 3 | the same |
+| A pending batch is discarded | 3 | the set's tests |
+| Nobody finishes a dead node's batch; nobody discards one | 10; 15 | a story |
+| All turns are applied at once | 7 | a story |
+| A refused batch's other workers are told that all is done | 7 | |
+| Tickets are ignored | 0 | `StagingTest` |
+| A second attempt in a batch adds its writes | 0 | a story |
+
 ## Failure
 
 The limit is 10 attempts: with three workers in ten killed at random, 5 would abort one task in 400. A pause alone does not protect a task
@@ -67,6 +81,10 @@ go in separate batches. And a second attempt at a task joins the first's batch w
 
 A count can end a batch only if the node handed out all its tasks. After a node died, each of its workers looked like the last at their
 new homes, and went as a batch of one: with 2,000 workers, such rounds took 5.7 to 7.8 s against a median of 0.4 to 0.7.
+
+A soak with a kill every 12 to 20 s then showed rounds of 7 to 23 s. After a restart, clients drift back to their old node a few at a time, and send their
+unanswered attempts again. About 15 of those won during each try of a batch of 1,200, so it was refused 19 times in a row. Halving a refused batch would end that
+after three or four more uploads. Instead the set keeps a refused batch's tasks for that node's next batch, for a second or two, and refuses the rivals.
 
 The rest of this section was measured on 0.2.0.
 

@@ -94,7 +94,7 @@ class RandomCallsTest {
                 new Object[] {
                     4, lease, true, 1000, "ada", 2, 1 + small / 3, small > 1, small == 0 ? new long[] {3} : null
                 };
-            case "tasks decide" -> new Object[] {4, lease, new long[] {small}, new long[] {0, 1, lease}};
+            case "tasks decide" -> new Object[] {4, lease, new long[] {small}, new long[] {0, 1, lease}, small};
             case "tasks applied" -> new Object[] {lease};
             case "tasks settle" -> new Object[] {lease, small};
             case "tasks watch" -> new Object[] {4, lease};

@@ -23,6 +23,7 @@ class TaskSetTest {
     private boolean duplicates = true;
     private boolean proven;
     private long[] hint;
+    private long desk;
     private long lastBatch = 100;
 
     private static long id(String worker) {
@@ -40,7 +41,7 @@ class TaskSetTest {
     }
 
     private boolean commits(long batch, long... numbers) {
-        return ((long[]) tasks.call("decide", count, batch, numbers, RECEIPTS))[0] == 1;
+        return (Boolean) ((List<?>) tasks.call("decide", count, batch, numbers, RECEIPTS, desk)).get(0);
     }
 
     private void complete(long... numbers) {
@@ -87,12 +88,42 @@ class TaskSetTest {
     void aBatchIsDecidedOnceAndWhole() {
         count = batchSize = 3;
         claim("ada");
-        tasks.assertRefused(Status.BAD_ARGUMENT, "each once", "decide", 3, 1, new long[] {1, 1}, RECEIPTS);
+        tasks.assertRefused(Status.BAD_ARGUMENT, "each once", "decide", 3, 1, new long[] {1, 1}, RECEIPTS, 0);
         assertThat(commits(1, 0)).isTrue();
         tasks.reload();
         assertThat(commits(1, 0)).as("a retry").isTrue();
-        assertThat(tasks.call("decide", 3, 2, new long[] {1, 0}, RECEIPTS)).isEqualTo(new long[] {0, 0, 0});
+        assertThat(((List<?>) tasks.call("decide", 3, 2, new long[] {1, 0}, RECEIPTS, 0)).toArray())
+                .containsExactly(false, 0L, new long[] {0}, new long[0]);
         assertThat(commits(3, 1)).isTrue();
+    }
+
+    @Test
+    void aTrickleOfRivalsHasALargeBatchRefusedOnlyOnce() {
+        count = batchSize = 100;
+        claim("fleet");
+        complete(0);
+        desk = 1;
+        assertThat(commits(1, LongStream.range(0, 100).toArray())).isFalse();
+        pass(500);
+        desk = 2;
+        assertThat(commits(2, 1)).isFalse();
+        desk = 1;
+        complete(LongStream.range(1, 98).toArray());
+        desk = 2;
+        complete(99);
+    }
+
+    @Test
+    void aRivalThatHadToGiveWayStaysRefusedButItsNextBatchNeedNotWaitForADeadNode() {
+        count = batchSize = 100;
+        claim("fleet");
+        complete(0);
+        commits(1, LongStream.range(0, 100).toArray());
+        desk = 2;
+        assertThat(commits(2, 1)).isFalse();
+        pass(1100);
+        assertThat(commits(2, 1)).as("its writes have been discarded").isFalse();
+        complete(1);
     }
 
     @Test

@@ -72,19 +72,19 @@ final class AttemptBatch {
         long[] numbers =
                 members.stream().mapToLong(member -> member.task).distinct().toArray();
         StagedBatch staged = new StagedBatch(port, desk.set, id, receipts, this::moveOn);
-        var decide = desk.set.operation("decide", desk.count, id, numbers, receipts);
+        var decide = desk.set.operation("decide", desk.count, id, numbers, receipts, desk.id);
         port.callOnce(desk.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
-            if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof long[] decision)) {
+            if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof List<?> decision)) {
                 if (result[0] == Status.ABORTED.code() || result[0] == Status.DELETED.code()) {
                     staged.discard();
                 }
                 fail(port, result);
                 return;
             }
-            desk.noteUnclaimed(decision[1]);
-            if (decision[0] == 0) {
+            desk.noteUnclaimed((Long) decision.get(1));
+            if (!(Boolean) decision.get(0)) {
                 staged.discard();
-                refused(port, decision, again);
+                refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
             } else if (receipts.length == 0) {
                 desk.onEnded(port, members, false);
             } else {
@@ -102,19 +102,19 @@ final class AttemptBatch {
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(DeskPort port, long[] decision, byte[] again) {
-        IntSet lost = new IntOpenHashSet();
-        for (int i = 2; i < decision.length; i++) {
-            lost.add((int) decision[i]);
-        }
+    private void refused(DeskPort port, IntSet lost, IntSet barred, byte[] again) {
         List<WorkerCall> others =
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
-        desk.expectAgain(others);
+        others.forEach(member -> desk.expectAgain(member, barred.contains(member.task)));
         WorkerCall.answer(others, again);
         desk.onEnded(
                 port,
                 members.stream().filter(member -> lost.contains(member.task)).toList(),
                 false);
+    }
+
+    private static IntSet setOf(Object tasks) {
+        return IntOpenHashSet.toSet(Arrays.stream((long[]) tasks).mapToInt(task -> (int) task));
     }
 
     private void fail(DeskPort port, byte[] result) {

@@ -78,8 +78,8 @@ final class Claims {
         exhausted |= unclaimed == 0;
     }
 
-    void expect(long worker) {
-        working.put(worker, false);
+    void expect(long worker, boolean hasRival) {
+        working.put(worker, hasRival);
     }
 
     /** Returns whether the worker's task had been handed out before. */

@@ -27,6 +27,7 @@ final class Desk {
 
     final SetAddress set;
     final int count;
+    final long id;
 
     private final TaskDesks node;
     private final Claims claims;
@@ -34,8 +35,10 @@ final class Desk {
     /** One attempt that is beaten takes its whole batch with it, so those that run that risk are kept apart. */
     private enum Kind {
         FIRST,
+        /** It was in a batch that was refused here. */
         RESENT,
-        DUPLICATE
+        /** A duplicate, or an attempt that has also been sent to another node. */
+        RIVAL
     }
 
     private final Map<Kind, AttemptBatch> open = new EnumMap<>(Kind.class);
@@ -43,7 +46,8 @@ final class Desk {
     private int batchesUnderWay;
     private long usedAt;
 
-    Desk(TaskDesks node, SetAddress set, int count) {
+    Desk(TaskDesks node, SetAddress set, int count, long id) {
+        this.id = id;
         this.node = node;
         this.set = set;
         this.count = count;
@@ -63,7 +67,7 @@ final class Desk {
         boolean counts;
         synchronized (this) {
             boolean expected = claims.expects(caller.worker);
-            batch = batchFor(caller);
+            batch = batchFor(caller, expected);
             batch.hasStrangers |= !expected;
             counts = batch.add(caller, usedAt);
             batch.adding++;
@@ -87,9 +91,10 @@ final class Desk {
         batch.commit(caller.port, id, receipts, Results.of(false));
     }
 
-    private AttemptBatch batchFor(WorkerCall caller) {
+    private AttemptBatch batchFor(WorkerCall caller, boolean expected) {
         usedAt = node.nanos();
-        Kind kind = claims.hasReturned(caller.worker) ? Kind.DUPLICATE : caller.isRetry ? Kind.RESENT : Kind.FIRST;
+        boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);
+        Kind kind = hasRival ? Kind.RIVAL : caller.isRetry ? Kind.RESENT : Kind.FIRST;
         return open.computeIfAbsent(kind, _ -> {
             AttemptBatch opened = new AttemptBatch(this, node.newPiles(), usedAt);
             caller.port.poll(() -> sealIfDue(caller.port, opened));
@@ -151,8 +156,8 @@ final class Desk {
         claims.noteUnclaimed(unclaimed);
     }
 
-    synchronized void expectAgain(List<WorkerCall> callers) {
-        callers.forEach(caller -> claims.expect(caller.worker));
+    synchronized void expectAgain(WorkerCall caller, boolean hasRival) {
+        claims.expect(caller.worker, hasRival);
     }
 
     /** A batch has ended, and the tasks of these members are done, by their attempts or by others'. */
@@ -165,7 +170,7 @@ final class Desk {
             for (WorkerCall member : members) {
                 if (member.claim == null) {
                     leaving.add(member);
-                    claims.expect(member.worker); // It has more tasks, unless it is leaving.
+                    claims.expect(member.worker, false); // It has more tasks, unless it is leaving.
                 } else {
                     claims.add(port, member);
                 }

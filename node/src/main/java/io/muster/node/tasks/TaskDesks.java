@@ -77,7 +77,7 @@ public final class TaskDesks {
             switch (method) {
                 case "claim" -> {
                     readClaim(caller, arguments, in);
-                    deskOf(key).claim(caller);
+                    deskOf(key, caller).claim(caller);
                 }
                 case "stage" -> stage(set, caller, arguments);
                 default -> finish(key, caller, arguments, in);
@@ -97,9 +97,9 @@ public final class TaskDesks {
             readClaim(caller, arguments, in);
         }
         if (staged == null) {
-            deskOf(key).finish(caller, writes);
+            deskOf(key, caller).finish(caller, writes);
         } else {
-            deskOf(key).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
+            deskOf(key, caller).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
         }
     }
 
@@ -162,9 +162,11 @@ public final class TaskDesks {
         caller.hasMoreToDo = hint == null || hint.length > 0;
     }
 
-    private Desk deskOf(Key key) {
+    private Desk deskOf(Key key, WorkerCall caller) {
         Desk desk = desks.get(key);
-        return desk != null ? desk : desks.computeIfAbsent(key, _ -> new Desk(this, key.set, key.count));
+        return desk != null
+                ? desk
+                : desks.computeIfAbsent(key, _ -> new Desk(this, key.set, key.count, caller.port.random()));
     }
 
     void dropUnused() {

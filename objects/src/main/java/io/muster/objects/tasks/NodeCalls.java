@@ -9,6 +9,8 @@ import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
@@ -17,13 +19,15 @@ import java.util.stream.LongStream;
  * <ul>
  *   <li>{@code grant COUNT (WORKER CLAIM)...}: null if all are done, or a vector of the number of unclaimed tasks and,
  *       for each claim, how many tasks it gets and which.
- *   <li>{@code decide COUNT BATCH TASKS RECEIPTS}: a vector of 1 if the batch is committed or 0 if it never will be, the
- *       number of unclaimed tasks, and those of its tasks that others have won.
+ *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK}: a list of whether the batch is committed or else never will be,
+ *       the number of unclaimed tasks, those of its tasks that others have won, and those that are kept for others.
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  * </ul>
  */
 record NodeCalls(SetState set) {
+    private static final long[] NONE = {};
+
     void grant(Arguments arguments, Invocation call) {
         int wanted = SetState.readCount(arguments);
         List<Claim> claims = new ArrayList<>();
@@ -72,28 +76,48 @@ record NodeCalls(SetState set) {
         long batch = arguments.integer("BATCH");
         long[] tasks = arguments.longs("TASKS");
         long[] receipts = arguments.longs("RECEIPTS");
+        long desk = arguments.integer("DESK");
         arguments.end();
-        Schedule live = set.schedule;
-        long[] lost = {};
-        boolean committed = set.commits.isPending(batch);
-        if (!committed) {
-            set.requireLive(wanted);
-            requireTasks(tasks, arguments);
-            lost = Arrays.stream(tasks)
-                    .filter(task -> live == null || live.isWon((int) task))
-                    .toArray();
-            committed = lost.length == 0 && !set.commits.wasGivenUp(batch);
-            if (committed && live != null) {
-                call.reserve(receipts.length <= 64 ? 0 : Commits.bytesOf(receipts));
-                Arrays.stream(tasks).forEach(task -> live.win((int) task, call.now()));
-                set.commits.commit(batch, tasks.length, receipts, call.now());
-                set.done += receipts.length == 0 ? set.commits.complete(batch) : 0;
-            } else if (live != null && lost.length < tasks.length) {
-                live.onSentBack(call.now());
-            }
+        if (set.commits.isPending(batch)) {
+            call.complete(decision(true, NONE, NONE));
+            return;
         }
-        LongStream head = LongStream.of(committed ? 1 : 0, live == null ? 0 : live.unclaimed());
-        call.complete(Values.result(LongStream.concat(head, Arrays.stream(lost)).toArray()));
+        set.requireLive(wanted);
+        requireTasks(tasks, arguments);
+        Schedule live = set.schedule;
+        if (live == null) {
+            call.complete(decision(false, tasks, NONE));
+            return;
+        }
+        call.reserve(receipts.length + tasks.length <= 64 ? 0 : Commits.bytesOf(receipts) + 8L * tasks.length);
+        long[] lost =
+                Arrays.stream(tasks).filter(task -> live.isWon((int) task)).toArray();
+        long[] open =
+                Arrays.stream(tasks).filter(task -> !live.isWon((int) task)).toArray();
+        long[] barred = set.rightsOfWay.barring(desk, open, call.now());
+        boolean commits = lost.length == 0 && barred.length == 0 && !set.commits.wasGivenUp(batch);
+        if (commits) {
+            Arrays.stream(tasks).forEach(task -> live.win((int) task, call.now()));
+            set.commits.commit(batch, tasks.length, receipts, call.now());
+            set.done += receipts.length == 0 ? set.commits.complete(batch) : 0;
+            set.rightsOfWay.onCommitted(desk, tasks.length);
+        } else if (open.length > barred.length) {
+            live.onSentBack(call.now());
+            Set<Long> taken = Arrays.stream(barred).boxed().collect(Collectors.toSet());
+            set.rightsOfWay.onRefused(
+                    desk,
+                    Arrays.stream(open).filter(task -> !taken.contains(task)).toArray(),
+                    call.now());
+        }
+        if (!commits && lost.length == 0) {
+            set.commits.giveUp(batch); // Its writes will be discarded, so the refusal must outlast its reason.
+        }
+        call.complete(decision(commits, lost, barred));
+    }
+
+    private byte[] decision(boolean committed, long[] lost, long[] barred) {
+        int unclaimed = set.schedule == null ? 0 : set.schedule.unclaimed();
+        return Values.result(List.of(committed, unclaimed, lost, barred));
     }
 
     private void requireTasks(long[] tasks, Arguments arguments) {

@@ -30,6 +30,7 @@ final class SetState {
     private static final int CUT_OFF = 18;
 
     final Commits commits = new Commits();
+    final RightsOfWay rightsOfWay = new RightsOfWay();
     final Waiters observers = new Waiters();
     Watchers watchers = new Watchers();
 
@@ -99,6 +100,7 @@ final class SetState {
         cutOff.clear();
         watchers = new Watchers();
         commits.forgetGivenUp();
+        rightsOfWay.clear();
         observers.clear();
         context.wakeAll(result);
     }
@@ -147,6 +149,7 @@ final class SetState {
         joinedAt += millis;
         commits.shiftTimes(millis);
         watchers.shiftTimes();
+        rightsOfWay.clear();
         if (schedule != null) {
             schedule.shiftTimes(millis);
         }
@@ -159,6 +162,7 @@ final class SetState {
         commits.save(
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
+        rightsOfWay.save(records);
         if (schedule != null) {
             schedule.save(records);
         }
@@ -173,6 +177,7 @@ final class SetState {
                 case CUT_OFF -> cutOff.add(part.natural());
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
+                case RightsOfWay.TAG -> rightsOfWay.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
                 case Watchers.WATCHER -> watchers.add(part.varint(), part.natural());
                 case Format2Set.PROGRESS -> Format2Set.restoreProgress(this, part);
@@ -205,6 +210,7 @@ final class SetState {
         return 80
                 + text
                 + commits.bytes()
+                + rightsOfWay.bytes()
                 + watchers.bytes()
                 + observers.bytes()
                 + (schedule == null ? 0 : schedule.bytes());
