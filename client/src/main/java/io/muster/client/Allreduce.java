@@ -27,7 +27,7 @@ public final class Allreduce extends SharedObject {
 
     /** Contributes, and waits for the round's total. The contribution stays even if the caller stops waiting. */
     public long[] reduce(int party, long round, long[] vector) {
-        return block(() -> reduceAsync(party, round, vector));
+        return block(() -> lending().reduceAsync(party, round, vector));
     }
 
     public CompletableFuture<long[]> reduceAsync(int party, long round, long[] vector) {
@@ -35,7 +35,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public double[] reduce(int party, long round, double[] vector) {
-        return block(() -> reduceAsync(party, round, vector));
+        return block(() -> lending().reduceAsync(party, round, vector));
     }
 
     public CompletableFuture<double[]> reduceAsync(int party, long round, double[] vector) {
@@ -44,7 +44,7 @@ public final class Allreduce extends SharedObject {
 
     /** Takes any number or array that a map can merge. The total of sparse vectors is dense. */
     public Object reduce(int party, long round, Object vector) {
-        return block(() -> reduceAsync(party, round, vector));
+        return block(() -> lending().reduceAsync(party, round, vector));
     }
 
     public CompletableFuture<Object> reduceAsync(int party, long round, Object vector) {
@@ -53,7 +53,7 @@ public final class Allreduce extends SharedObject {
 
     /** Contributes without waiting. */
     public void contribute(int party, long round, Object vector) {
-        block(() -> contributeAsync(party, round, vector));
+        block(() -> lending().contributeAsync(party, round, vector));
     }
 
     public CompletableFuture<Void> contributeAsync(int party, long round, Object vector) {
@@ -62,7 +62,7 @@ public final class Allreduce extends SharedObject {
 
     /** Gives any value, and returns the values of all the parties in their order, once all have. */
     public List<Object> allgather(int party, long round, @Nullable Object value) {
-        return block(() -> allgatherAsync(party, round, value));
+        return block(() -> lending().allgatherAsync(party, round, value));
     }
 
     public CompletableFuture<List<Object>> allgatherAsync(int party, long round, @Nullable Object value) {
@@ -71,7 +71,7 @@ public final class Allreduce extends SharedObject {
 
     /** Returns the root's value once all the parties have come. Only the root's is sent. */
     public Object broadcast(int party, long round, int root, @Nullable Object value) {
-        return block(() -> broadcastAsync(party, round, root, value));
+        return block(() -> lending().broadcastAsync(party, round, root, value));
     }
 
     public CompletableFuture<Object> broadcastAsync(int party, long round, int root, @Nullable Object value) {
@@ -114,5 +114,10 @@ public final class Allreduce extends SharedObject {
 
     public CompletableFuture<Long> abortAsync(String reason) {
         return change(Long.class::cast, "abort", reason);
+    }
+
+    /** A caller that blocks cannot change its arrays meanwhile. */
+    private Allreduce lending() {
+        return new Allreduce(caller.lending(), name(), parties, how);
     }
 }

@@ -13,9 +13,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands requests to a client's engine, or to a chain that is being made, and does all the blocking that the engine must not. */
-record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain) {
+record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain, boolean lends) {
     Caller with(CallOptions changed) {
-        return new Caller(engine, changed, chain);
+        return new Caller(engine, changed, chain, lends);
+    }
+
+    Caller lending() {
+        return new Caller(engine, options, chain, true);
     }
 
     Caller withDeadline(Duration deadline) {
@@ -33,7 +37,7 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain) 
             String name,
             String method,
             @Nullable Object... arguments) {
-        return new Request<>(engine, options, kind, convert, type, name, method, arguments);
+        return new Request<>(engine, options, kind, convert, lends, type, name, method, arguments);
     }
 
     /** Blocks while the client's queue is full, if this thread may. */
@@ -56,7 +60,7 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain) 
         ChainBuilder builder = new ChainBuilder(engine, options);
         Request<T> request;
         try {
-            request = builder.build(calls.apply(new Caller(engine, options, builder)));
+            request = builder.build(calls.apply(new Caller(engine, options, builder, lends)));
         } catch (RuntimeException | Error e) {
             builder.abandon(e);
             throw e;

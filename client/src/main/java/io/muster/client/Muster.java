@@ -106,7 +106,7 @@ public final class Muster implements AutoCloseable {
 
     /** Calls any method of any type, exactly once and within the client's deadline. */
     public @Nullable Object call(String type, String name, String method, @Nullable Object... arguments) {
-        return caller.block(() -> callAsync(type, name, method, arguments));
+        return caller.block(() -> withLentArrays().callAsync(type, name, method, arguments));
     }
 
     public CompletableFuture<@Nullable Object> callAsync(
@@ -126,7 +126,7 @@ public final class Muster implements AutoCloseable {
 
     /** Calls a method that may wait. It has no deadline unless one is asked for, and can be resumed like any wait. */
     public @Nullable Object await(String type, String name, String method, @Nullable Object... arguments) {
-        return caller.block(() -> awaitAsync(type, name, method, arguments));
+        return caller.block(() -> withLentArrays().awaitAsync(type, name, method, arguments));
     }
 
     public CompletableFuture<@Nullable Object> awaitAsync(
@@ -215,6 +215,14 @@ public final class Muster implements AutoCloseable {
     /** A view of this client whose waits are withdrawn by the cluster after {@code limit}. */
     public Muster withWaitLimit(Duration limit) {
         return new Muster(caller.withWaitLimit(limit));
+    }
+
+    /**
+     * A view of this client whose calls hold no copy of their arrays. Leave an array unchanged until its call's future,
+     * or its chain's, is done. A call never sends other values than it was given: it fails if it would have to.
+     */
+    public Muster withLentArrays() {
+        return new Muster(caller.lending());
     }
 
     /** Connects if need be, and completes once the client has a node and has found its namespace. */
@@ -375,7 +383,7 @@ public final class Muster implements AutoCloseable {
                     : namespace;
             Settings settings =
                     new Settings(addresses, homes, token, clientName, namespaceName, scope, deadline, maxQueuedBytes);
-            return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS, null));
+            return new Muster(new Caller(new Engine(settings, environment), CallOptions.DEFAULTS, null, false));
         }
     }
 }

@@ -72,7 +72,7 @@ public final class SharedMap extends SharedObject {
 
     /** Stores the value and returns the one that was there, or null. */
     public @Nullable Object put(String key, Object value) {
-        return block(() -> putAsync(key, value));
+        return block(() -> lending().putAsync(key, value));
     }
 
     public CompletableFuture<@Nullable Object> putAsync(String key, Object value) {
@@ -81,7 +81,7 @@ public final class SharedMap extends SharedObject {
 
     /** Stores the value without fetching the old one, and says whether the key is new. */
     public boolean set(String key, Object value) {
-        return block(() -> setAsync(key, value));
+        return block(() -> lending().setAsync(key, value));
     }
 
     public CompletableFuture<Boolean> setAsync(String key, Object value) {
@@ -90,7 +90,7 @@ public final class SharedMap extends SharedObject {
 
     /** Stores the value and returns null, unless there is one already, which it returns. */
     public @Nullable Object putIfAbsent(String key, Object value) {
-        return block(() -> putIfAbsentAsync(key, value));
+        return block(() -> lending().putIfAbsentAsync(key, value));
     }
 
     public CompletableFuture<@Nullable Object> putIfAbsentAsync(String key, Object value) {
@@ -108,7 +108,7 @@ public final class SharedMap extends SharedObject {
 
     /** Stores the value if the key holds {@code expected}, and says whether it did. Null stands for an absent key. */
     public boolean compareAndSet(String key, @Nullable Object expected, @Nullable Object value) {
-        return block(() -> compareAndSetAsync(key, expected, value));
+        return block(() -> lending().compareAndSetAsync(key, expected, value));
     }
 
     public CompletableFuture<Boolean> compareAndSetAsync(
@@ -167,7 +167,7 @@ public final class SharedMap extends SharedObject {
 
     /** Adds a number or a vector to the key's value. */
     public void merge(String key, Object value) {
-        block(() -> mergeAsync(key, value));
+        block(() -> lending().mergeAsync(key, value));
     }
 
     public CompletableFuture<Void> mergeAsync(String key, Object value) {
@@ -176,7 +176,7 @@ public final class SharedMap extends SharedObject {
 
     /** Combines a number or a vector with the key's value. */
     public void merge(String key, Object value, Merge how) {
-        block(() -> mergeAsync(key, value, how));
+        block(() -> lending().mergeAsync(key, value, how));
     }
 
     public CompletableFuture<Void> mergeAsync(String key, Object value, Merge how) {
@@ -185,7 +185,7 @@ public final class SharedMap extends SharedObject {
 
     /** Adds each value to its key's: all of them or none. */
     public void mergeAll(Map<String, ?> values) {
-        block(() -> mergeAllAsync(values));
+        block(() -> lending().mergeAllAsync(values));
     }
 
     public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values) {
@@ -194,7 +194,7 @@ public final class SharedMap extends SharedObject {
 
     /** Combines each value with its key's: all of them or none. */
     public void mergeAll(Map<String, ?> values, Merge how) {
-        block(() -> mergeAllAsync(values, how));
+        block(() -> lending().mergeAllAsync(values, how));
     }
 
     public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values, Merge how) {
@@ -203,7 +203,7 @@ public final class SharedMap extends SharedObject {
 
     /** Adds a number or a vector to the key's value and returns the sum. */
     public Object mergeAndGet(String key, Object value) {
-        return block(() -> mergeAndGetAsync(key, value));
+        return block(() -> lending().mergeAndGetAsync(key, value));
     }
 
     public CompletableFuture<Object> mergeAndGetAsync(String key, Object value) {
@@ -212,10 +212,15 @@ public final class SharedMap extends SharedObject {
 
     /** Combines a number or a vector with the key's value and returns the result. */
     public Object mergeAndGet(String key, Object value, Merge how) {
-        return block(() -> mergeAndGetAsync(key, value, how));
+        return block(() -> lending().mergeAndGetAsync(key, value, how));
     }
 
     public CompletableFuture<Object> mergeAndGetAsync(String key, Object value, Merge how) {
         return change(Results::anything, "merge-and-get", key, value, how.wireName);
+    }
+
+    /** A caller that blocks cannot change its arrays meanwhile. */
+    private SharedMap lending() {
+        return new SharedMap(caller.lending(), name());
     }
 }

@@ -76,26 +76,6 @@ public final class NdArray {
         return layout;
     }
 
-    /** Writes the elements of any type but the one that is packed. */
-    void writeFixedWidth(ByteWriter out) {
-        int size = layout.length() * type().width();
-        int at = out.reserve(size);
-        byte[] bytes = out.array();
-        ByteBuffer target = LittleEndian.view(bytes, at, size);
-        if (elements instanceof double[] doubles) {
-            target.asDoubleBuffer().put(doubles);
-        } else if (elements instanceof float[] floats) {
-            target.asFloatBuffer().put(floats);
-        } else if (elements instanceof int[] ints) {
-            target.asIntBuffer().put(ints);
-        } else {
-            boolean[] truths = (boolean[]) elements;
-            for (int i = 0; i < truths.length; i++) {
-                bytes[at + i] = (byte) (truths[i] ? 1 : 0);
-            }
-        }
-    }
-
     /** Reads what follows the tag of a dense array: the flat array if it has one dimension. */
     static Object read(ByteReader in, int tag) {
         Layout layout = Layout.read(in, tag);

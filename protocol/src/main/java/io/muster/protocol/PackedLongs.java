@@ -27,14 +27,17 @@ public final class PackedLongs {
 
     /** Writes only the elements, which must fit the width. */
     public static void pack(ByteWriter out, long[] values, int width) {
-        int at = out.reserve(Math.multiplyExact(values.length, width));
+        pack(out, values, 0, values.length, width);
+    }
+
+    static void pack(ByteWriter out, long[] values, int first, int count, int width) {
+        int at = out.reserve(Math.multiplyExact(count, width));
         byte[] bytes = out.array();
         switch (width) {
-            case 1 -> packBytes(values, bytes, at);
-            case 2 -> packShorts(values, bytes, at);
-            case 4 -> packInts(values, bytes, at);
-            default ->
-                LittleEndian.view(bytes, at, 8 * values.length).asLongBuffer().put(values);
+            case 1 -> packBytes(values, first, count, bytes, at);
+            case 2 -> packShorts(values, first, count, bytes, at);
+            case 4 -> packInts(values, first, count, bytes, at);
+            default -> LittleEndian.view(bytes, at, 8 * count).asLongBuffer().put(values, first, count);
         }
     }
 
@@ -117,24 +120,27 @@ public final class PackedLongs {
         return false;
     }
 
-    private static void packBytes(long[] values, byte[] bytes, int at) {
-        checkFromIndexSize(at, values.length, bytes.length);
-        for (int i = 0; i < values.length; i++) {
-            bytes[at + i] = (byte) values[i];
+    private static void packBytes(long[] values, int first, int count, byte[] bytes, int at) {
+        checkFromIndexSize(first, count, values.length);
+        checkFromIndexSize(at, count, bytes.length);
+        for (int i = 0; i < count; i++) {
+            bytes[at + i] = (byte) values[first + i];
         }
     }
 
-    private static void packShorts(long[] values, byte[] bytes, int at) {
-        checkFromIndexSize(at, 2 * values.length, bytes.length);
-        for (int i = 0; i < values.length; i++) {
-            LittleEndian.putShort(bytes, at + 2 * i, (short) values[i]);
+    private static void packShorts(long[] values, int first, int count, byte[] bytes, int at) {
+        checkFromIndexSize(first, count, values.length);
+        checkFromIndexSize(at, 2 * count, bytes.length);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putShort(bytes, at + 2 * i, (short) values[first + i]);
         }
     }
 
-    private static void packInts(long[] values, byte[] bytes, int at) {
-        checkFromIndexSize(at, 4 * values.length, bytes.length);
-        for (int i = 0; i < values.length; i++) {
-            LittleEndian.putInt(bytes, at + 4 * i, (int) values[i]);
+    private static void packInts(long[] values, int first, int count, byte[] bytes, int at) {
+        checkFromIndexSize(first, count, values.length);
+        checkFromIndexSize(at, 4 * count, bytes.length);
+        for (int i = 0; i < count; i++) {
+            LittleEndian.putInt(bytes, at + 4 * i, (int) values[first + i]);
         }
     }
 

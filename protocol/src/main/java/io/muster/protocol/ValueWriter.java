@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,8 @@ public final class ValueWriter {
     private List<Gap> gaps = List.of();
     private long gapBytes;
 
-    private record Gap(int at, Consumer<ByteWriter> filler) {}
+    /** Where elements belong among the other bytes. */
+    public record Gap(int at, Elements elements) {}
 
     /** The values follow what the writer holds. */
     public ValueWriter(ByteWriter out) {
@@ -41,11 +41,23 @@ public final class ValueWriter {
         return out.size() + gapBytes;
     }
 
+    public List<Gap> gaps() {
+        return gaps;
+    }
+
+    public long gapBytes() {
+        return gapBytes;
+    }
+
+    public byte[] withoutGaps() {
+        return out.toArray();
+    }
+
     public byte[] toArray() {
         ByteWriter whole = new ByteWriter(Math.toIntExact(size()));
         int copied = 0;
         for (Gap gap : gaps) {
-            gap.filler.accept(whole.raw(out.array(), copied, gap.at - copied));
+            gap.elements.writeTo(whole.raw(out.array(), copied, gap.at - copied));
             copied = gap.at;
         }
         return whole.raw(out.array(), copied, out.size() - copied).array();
@@ -111,7 +123,7 @@ public final class ValueWriter {
 
     private void writeBlob(int tag, byte[] bytes) {
         out.u8(tag).varint(bytes.length);
-        fill(bytes.length, into -> into.raw(bytes));
+        fill(Elements.of(bytes));
     }
 
     private void writeSparse(int tag, int length, int[] indices, Object values) {
@@ -125,23 +137,25 @@ public final class ValueWriter {
         if (array.elements() instanceof long[] longs) {
             writePacked(longs);
         } else {
-            fill((long) array.type().width() * array.layout().length(), array::writeFixedWidth);
+            fill(new Elements(
+                    array.elements(), array.layout().length(), array.type().width()));
         }
     }
 
     private void writePacked(long[] longs) {
         int width = PackedLongs.widthOf(longs);
         out.u8(width);
-        fill((long) width * longs.length, into -> PackedLongs.pack(into, longs, width));
+        fill(new Elements(longs, longs.length, width));
     }
 
-    private void fill(long size, Consumer<ByteWriter> filler) {
+    private void fill(Elements elements) {
+        long size = elements.bytes();
         if (leavesGaps && size >= LEAST_GAP_BYTES) {
             gaps = gaps.isEmpty() ? new ArrayList<>(2) : gaps;
-            gaps.add(new Gap(out.size(), filler));
+            gaps.add(new Gap(out.size(), elements));
             gapBytes += size;
         } else {
-            filler.accept(out);
+            elements.writeTo(out);
         }
     }
 }

@@ -51,7 +51,9 @@ final class AbandonedWaits {
         for (Deque<Call> waits : byOperation.values()) {
             for (Call wait : waits) {
                 Result result = wait.result;
-                if (result != null && result.status() == Status.OK && Nature.takes(wait.payload.current())) {
+                if (result != null
+                        && result.status() == Status.OK
+                        && wait.payload.current().takes()) {
                     undoing.add(Call.ofClient(Call.Identity.GENERATED, Request.Kind.CHANGE, undoing(wait, result)));
                 }
             }
@@ -61,11 +63,11 @@ final class AbandonedWaits {
         return undoing;
     }
 
-    private static byte[] undoing(Call wait, Result result) {
-        String object = Operations.objectOf(wait.payload.current());
+    private static EncodedOperation undoing(Call wait, Result result) {
+        String object = wait.payload.current().object;
         return wait.nature() == Nature.TAKE
-                ? Operations.encode("queue", object, "put", result.value())
-                : Operations.encode("semaphore", object, "release", result.value());
+                ? Operations.of("queue", object, "put", result.value())
+                : Operations.of("semaphore", object, "release", result.value());
     }
 
     /** A caller that has deleted an object means its next wait for the new one. */
@@ -73,10 +75,10 @@ final class AbandonedWaits {
         if (byOperation.isEmpty() || !(call.payload instanceof SingleOperation) || call.nature() != Nature.DELETE) {
             return;
         }
-        String object = Operations.objectOf(call.payload.current());
+        String object = call.payload.current().object;
         for (Deque<Call> waits : byOperation.values()) {
             waits.removeIf(wait -> wait.requestId < call.requestId
-                    && Operations.objectOf(wait.payload.current()).equals(object));
+                    && wait.payload.current().object.equals(object));
         }
         byOperation.values().removeIf(Deque::isEmpty);
     }

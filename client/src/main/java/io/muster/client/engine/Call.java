@@ -45,6 +45,13 @@ final class Call {
     @Nullable
     Request<?> request;
 
+    /** Its neighbors in the {@link CallTable}. */
+    @Nullable
+    Call older;
+
+    @Nullable
+    Call newer;
+
     Stage stage = Stage.OVER;
     long requestId;
     long waitLimitAt = NEVER;
@@ -106,13 +113,13 @@ final class Call {
     }
 
     /** One that the client makes for itself. */
-    static Call ofClient(Identity identity, Request.Kind kind, byte[] operation) {
+    static Call ofClient(Identity identity, Request.Kind kind, EncodedOperation operation) {
         return new Call(identity, kind, new SingleOperation(operation), false, CallOptions.DEFAULTS);
     }
 
     /** Of the operation that is under way, or has failed. */
     Nature nature() {
-        return kind == Request.Kind.READY ? Nature.READ : Nature.of(payload.current());
+        return kind == Request.Kind.READY ? Nature.READ : payload.current().nature;
     }
 
     boolean isNamed() {
@@ -147,14 +154,16 @@ final class Call {
     }
 
     private long remainingBytes() {
-        return payload.remaining().stream()
-                .mapToLong(operation -> operation.length)
-                .sum();
+        long bytes = 0;
+        for (EncodedOperation operation : payload.remaining()) {
+            bytes += operation.length;
+        }
+        return bytes;
     }
 
     /** Whether it may be waiting, or come to wait, for something that it would take from other clients. */
     boolean mayTake() {
-        return mayHaveHappened() && payload.remaining().stream().anyMatch(Nature::takes);
+        return mayHaveHappened() && payload.remaining().stream().anyMatch(EncodedOperation::takes);
     }
 
     boolean mayHaveHappened() {
@@ -175,7 +184,7 @@ final class Call {
         stamp = clusterTime;
     }
 
-    byte[][] frame(long namespace, ProgramOrder program, long now) {
+    Frame frame(long namespace, ProgramOrder program, long now) {
         return payload.frame(this, system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
     }
 

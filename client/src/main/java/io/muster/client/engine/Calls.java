@@ -6,14 +6,12 @@ import io.muster.client.engine.Call.Stage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that have no outcome yet, in the order in which they were made, and where each one's latest copy is. */
 final class Calls {
-    private final Map<Long, Call> byRequestId = new LinkedHashMap<>(4);
+    private final CallTable byRequestId = new CallTable();
     private final Deque<Call> queued = new ArrayDeque<>(2);
 
     /** These wait for the node to have room, and the others pass them. */
@@ -54,13 +52,17 @@ final class Calls {
     }
 
     List<Call> all() {
-        return List.copyOf(byRequestId.values());
+        List<Call> all = new ArrayList<>(size());
+        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
+            all.add(call);
+        }
+        return all;
     }
 
     /** A repeated call gets a new request id, so that a reply to its earlier life is not taken for this one's. */
     void add(Call call) {
         call.requestId = ++lastRequestId;
-        byRequestId.put(call.requestId, call);
+        byRequestId.add(call);
         bytes += call.weight();
         enqueue(call);
     }
@@ -83,7 +85,7 @@ final class Calls {
     void remove(Call call) {
         hold(call);
         call.stage = Stage.OVER;
-        byRequestId.remove(call.requestId);
+        byRequestId.remove(call);
         bytes -= call.weight();
         if (call.id != null) {
             call.id.release(call.sequence);
@@ -93,7 +95,7 @@ final class Calls {
     /** From now on its copies take it back. A new request id keeps the replies to earlier copies out of it. */
     void withdraw(Call call) {
         hold(call);
-        byRequestId.remove(call.requestId);
+        byRequestId.remove(call);
         bytes -= call.weight();
         call.withdrawing = true;
         add(call);
@@ -131,7 +133,7 @@ final class Calls {
     void sendAllAgain() {
         queued.clear();
         queuedBulk.clear();
-        for (Call call : byRequestId.values()) {
+        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
             if (call.stage != Stage.HELD) {
                 call.retry = call.mayHaveHappened();
                 enqueue(call);
@@ -143,7 +145,7 @@ final class Calls {
     List<Request<?>> review(long now) {
         List<Request<?>> overdue = new ArrayList<>();
         due = NEVER;
-        for (Call call : byRequestId.values()) {
+        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
             if (call.stage == Stage.BACKING_OFF) {
                 sendAgainAfter(call, Math.max(0, call.resendAt - now), now);
             }

@@ -1,9 +1,7 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -17,10 +15,10 @@ final class Chain implements Payload {
     /** More than a call's header takes, apart from the client's name. */
     static final int HEADER_BYTES = 48;
 
-    private final byte[][] operations;
+    private final EncodedOperation[] operations;
     final ChainProgress progress;
 
-    Chain(byte[][] operations, BitSet besideNext) {
+    Chain(EncodedOperation[] operations, BitSet besideNext) {
         this.operations = operations;
         progress = new ChainProgress(operations.length, besideNext);
     }
@@ -33,7 +31,7 @@ final class Chain implements Payload {
     @Override
     public long bytes() {
         long bytes = 0;
-        for (byte[] operation : operations) {
+        for (EncodedOperation operation : operations) {
             bytes += operation.length;
         }
         return bytes;
@@ -44,12 +42,17 @@ final class Chain implements Payload {
     }
 
     @Override
-    public byte[] current() {
+    public EncodedOperation operation(int index) {
+        return operations[index];
+    }
+
+    @Override
+    public EncodedOperation current() {
         return operations[progress.current()];
     }
 
     @Override
-    public List<byte[]> remaining() {
+    public List<EncodedOperation> remaining() {
         return Arrays.asList(operations).subList(progress.current(), operations.length);
     }
 
@@ -65,42 +68,35 @@ final class Chain implements Payload {
 
     @Override
     public String describe() {
-        return "a chain at " + Operations.describe(current());
+        return "a chain at " + current();
     }
 
     @Override
-    public byte[][] frame(Call call, long namespace, ProgramOrder program, long now) {
+    public Frame frame(Call call, long namespace, ProgramOrder program, long now) {
         progress.restart();
-        ByteWriter headers = new ByteWriter(length() * HEADER_BYTES);
-        int[] headerEnds = new int[length()];
-        int frameBytes = 0;
-        Frames.begin(headers, Frames.CHAIN);
-        headers.varint(call.requestId);
+        int capacity = 0;
+        for (EncodedOperation operation : operations) {
+            capacity += HEADER_BYTES + program.name().length + operation.copiedBytes();
+        }
+        Frame frame = Frame.begin(Frames.CHAIN, call.requestId, capacity);
         for (int i = progress.current(); i < length(); i = progress.nextAfter(i)) {
-            int link = headers.beginSection();
-            call.writeHeader(headers, namespace, program, i, now);
-            int linkBytes = headers.size() - link - Integer.BYTES + operations[i].length;
-            LittleEndian.putInt(
-                    headers.array(), link, linkBytes | (progress.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0));
-            headerEnds[i] = headers.size();
-            frameBytes += operations[i].length;
+            int link = frame.out.beginSection();
+            int start = frame.length();
+            call.writeHeader(frame.out, namespace, program, i, now);
+            operations[i].addTo(frame);
+            int flag = progress.runsBesideNext(i) ? Frames.BESIDE_NEXT : 0;
+            LittleEndian.putInt(frame.out.array(), link, (frame.length() - start) | flag);
         }
-        LittleEndian.putInt(headers.array(), 0, frameBytes + headers.size() - Integer.BYTES);
-        List<byte[]> pieces = new ArrayList<>(2 * length());
-        for (int i = progress.current(), from = 0; i < length(); from = headerEnds[i], i = progress.nextAfter(i)) {
-            pieces.add(Arrays.copyOfRange(headers.array(), from, headerEnds[i]));
-            pieces.add(operations[i]);
-        }
-        return pieces.toArray(byte[][]::new);
+        return frame.end();
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Chain chain && Arrays.deepEquals(operations, chain.operations);
+        return other instanceof Chain chain && Arrays.equals(operations, chain.operations);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.deepHashCode(operations);
+        return Arrays.hashCode(operations);
     }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChainBuilder {
     private final Engine engine;
     private final CallOptions options;
-    private final List<Request<?>> links = new ArrayList<>();
+    private final List<Request<?>> links = new ArrayList<>(4);
     private final BitSet besideNext = new BitSet();
     private boolean sideBySide;
     private boolean ended;
@@ -58,7 +58,7 @@ public final class ChainBuilder {
         require(!links.isEmpty(), "a chain needs at least one call");
         ended = true;
         Kind kind = Kind.CHANGE;
-        byte[][] operations = new byte[links.size()][];
+        EncodedOperation[] operations = new EncodedOperation[links.size()];
         RuntimeException refusal = null;
         for (int i = 0; i < operations.length; i++) {
             Request<?> link = links.get(i);
@@ -67,7 +67,7 @@ public final class ChainBuilder {
             kind = link.kind == Kind.WAIT ? Kind.WAIT : kind;
             refusal = refusal == null ? link.failure : refusal;
         }
-        if (refusal == null && !besideNext.isEmpty()) {
+        if (refusal == null && hasReadSideBySide()) {
             keepReadsApartFromChanges();
         }
         Chain chain = new Chain(operations, besideNext);
@@ -76,11 +76,20 @@ public final class ChainBuilder {
         return request;
     }
 
+    private boolean hasReadSideBySide() {
+        for (int i = besideNext.nextSetBit(0); i >= 0; i = besideNext.nextSetBit(i + 1)) {
+            if (!Positions.isChange(links.get(i)) || !Positions.isChange(links.get(i + 1))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A read that its own client's later change overtook would be taken for a rerun's, and answered from the past. */
     private void keepReadsApartFromChanges() {
         Map<String, Boolean> isChanged = new HashMap<>();
         for (int i = 0; i < links.size(); i++) {
-            String object = Operations.objectOf(links.get(i).payload.current());
+            String object = links.get(i).payload.current().object;
             boolean changes = Positions.isChange(links.get(i));
             if (i > 0 && (!besideNext.get(i - 1) || isChanged.getOrDefault(object, changes) != changes)) {
                 besideNext.clear(i - 1);

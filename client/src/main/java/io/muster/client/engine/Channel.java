@@ -23,6 +23,7 @@ final class Channel implements Link.Listener {
     private final Environment environment;
     private final Link link;
     private @Nullable ByteWriter partial;
+    private @Nullable ArrivingDoubles arriving;
     private boolean open = true;
     private boolean congested;
     private boolean roomAsked;
@@ -76,9 +77,9 @@ final class Channel implements Link.Listener {
         roomGranted = false;
     }
 
-    void send(byte[][] pieces, boolean alone) {
+    void send(Frame frame, boolean alone) {
         home.onCallSent();
-        congested |= !link.send(pieces, alone);
+        congested |= !link.send(frame, alone);
     }
 
     void hello(String authToken) {
@@ -95,6 +96,7 @@ final class Channel implements Link.Listener {
     void close() {
         open = false;
         partial = null;
+        arriving = null;
         link.close();
     }
 
@@ -148,9 +150,18 @@ final class Channel implements Link.Listener {
         ByteReader stream = held == null
                 ? new ByteReader(bytes, offset, length)
                 : new ByteReader(held.raw(bytes, offset, length).array(), 0, held.size());
+        ArrivingDoubles doubles = arriving;
+        if (doubles != null && doubles.fillFrom(stream)) {
+            arriving = null;
+            setClusterTime(doubles.clusterTime, now);
+            engine.replied(doubles.requestId, doubles.result(), now);
+        }
         while (open && hasWholeFrame(stream)) {
             int size = stream.i32();
             dispatch(new ByteReader(stream.array(), stream.skip(size), size), now);
+        }
+        if (open && id != null && stream.hasMore()) {
+            arriving = ArrivingDoubles.begin(stream);
         }
         if (!open || !stream.hasMore()) {
             partial = null;

@@ -96,7 +96,7 @@ final class Closing {
                 if (status != Status.OK) {
                     leftovers.add(notGivenBack(call, result.message()));
                 }
-            } else if (Nature.takes(call.payload.current())) {
+            } else if (call.payload.current().takes()) {
                 withdrawalAnswered(call, result);
             }
         }

@@ -74,24 +74,24 @@ final class Confirmation {
                 "the wait that was given up was released, and its barrier has been deleted since");
     }
 
-    private Call question(byte[] operation) {
-        String object = Operations.objectOf(operation);
+    private Call question(EncodedOperation operation) {
+        String object = operation.object;
         if (nature == Nature.ARRIVAL) {
-            return Call.ofClient(Identity.NONE, Kind.READ, Operations.encode("barrier", object, "status"));
+            return Call.ofClient(Identity.NONE, Kind.READ, Operations.of("barrier", object, "status"));
         }
         if (nature != Nature.ACQUIRE) {
             return Call.ofClient(Identity.GENERATED, Kind.CHANGE, operation);
         }
-        List<@Nullable Object> arguments = new ArrayList<>(Operations.argumentsOf(operation));
+        List<@Nullable Object> arguments = new ArrayList<>(Operations.argumentsOf(operation.bytes()));
         if (old.status() == Status.CONFIRM) {
             arguments.add(0, Long.valueOf(old.message()));
             return Call.ofClient(
                     Identity.GENERATED,
                     Kind.WAIT,
-                    Operations.encode("semaphore", object, "reacquire", arguments.toArray()));
+                    Operations.of("semaphore", object, "reacquire", arguments.toArray()));
         }
         Object ttl = Objects.requireNonNullElse(arguments.size() > 1 ? arguments.get(1) : null, LONGEST_TTL_MILLIS);
         return Call.ofClient(
-                Identity.GENERATED, Kind.CHANGE, Operations.encode("semaphore", object, "renew", old.value(), ttl));
+                Identity.GENERATED, Kind.CHANGE, Operations.of("semaphore", object, "renew", old.value(), ttl));
     }
 }

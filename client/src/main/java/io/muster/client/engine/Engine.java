@@ -29,6 +29,7 @@ public final class Engine {
     private static final long LATE = 50 * MILLIS;
 
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
+    private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
     private static final long UNKNOWN_NAMESPACE = -1;
 
     private final Settings settings;
@@ -189,7 +190,8 @@ public final class Engine {
         if (freed != null) {
             freed.complete(null);
         }
-        for (Request<?> request : finished) {
+        for (int i = 0; i < finished.size(); i++) {
+            Request<?> request = finished.get(i);
             TaskLoop before = TaskLoop.enter(request.loop);
             try {
                 request.deliver();
@@ -285,6 +287,7 @@ public final class Engine {
                 CallOptions.DEFAULTS,
                 Kind.UNRECORDED,
                 found -> found,
+                false,
                 "$namespaces",
                 "all",
                 "resolve",
@@ -352,6 +355,8 @@ public final class Engine {
             } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
                 ledger.answered(call, new Result(Status.NO_NAMESPACE, null, message));
+            } else if (call.payload.isSpoiled()) {
+                ledger.answered(call, SPOILED);
             } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
                 // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
                 home.ping(channel, now);
@@ -373,6 +378,10 @@ public final class Engine {
             channel.giveUpRoom();
         }
         calls.sent(call);
-        channel.send(call.frame(namespace, ledger.program, now), calls.size() == 1);
+        try {
+            channel.send(call.frame(namespace, ledger.program, now), calls.size() == 1);
+        } catch (LentArrayChangedException e) {
+            ledger.answered(call, SPOILED);
+        }
     }
 }

@@ -23,7 +23,7 @@ final class Ledger {
     private final long defaultDeadline;
     private final Calls calls;
     private final AbandonedWaits abandoned = new AbandonedWaits();
-    private List<Request<?>> finished = new ArrayList<>();
+    private List<Request<?>> finished = List.of();
 
     /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
     private boolean leftInDoubt;
@@ -37,7 +37,7 @@ final class Ledger {
 
     void begin(Request<?> request, long now) {
         if (request.failure != null) {
-            finished.add(request);
+            finish(request, null, request.failure);
             return;
         }
         try {
@@ -84,6 +84,7 @@ final class Ledger {
             return false;
         }
         request.detachFrom(call);
+        call.payload.giveBack();
         boolean resumable = call.identity == Identity.GENERATED && call.kind.waits();
         leftInDoubt |= resumable || call.isNamed();
         closing.gaveUp(call);
@@ -148,11 +149,8 @@ final class Ledger {
     }
 
     List<Request<?>> takeFinished() {
-        if (finished.isEmpty()) {
-            return List.of();
-        }
         List<Request<?>> taken = finished;
-        finished = new ArrayList<>();
+        finished = List.of();
         return taken;
     }
 
@@ -199,7 +197,7 @@ final class Ledger {
         }
         request.detachFrom(call);
         end(call, result);
-        program.diverged(call.payload.current());
+        program.diverged(call.payload.current().bytes());
         try {
             Call next = start(request, Identity.PROGRAM_ORDER);
             next.request = request;
@@ -237,6 +235,8 @@ final class Ledger {
             finish(request, result.value(), failure);
             if (failure == null) {
                 abandoned.succeeded(call);
+            } else {
+                call.payload.giveBack(); // A named client's call may be repeated.
             }
         }
         end(call, result);
@@ -329,7 +329,7 @@ final class Ledger {
             boolean stepsAside = program.isBlocked(request)
                     && request.payload instanceof SingleOperation
                     && request.kind == Kind.CHANGE
-                    && Nature.of(request.payload.current()).actsOnLease();
+                    && request.payload.current().nature.actsOnLease();
             return stepsAside ? Identity.GENERATED : Identity.PROGRAM_ORDER;
         }
         return request.kind == Kind.READ ? Identity.NONE : Identity.GENERATED;
@@ -349,6 +349,7 @@ final class Ledger {
     private void finish(Request<?> request, @Nullable Object value, @Nullable RuntimeException failure) {
         request.value = value;
         request.failure = failure;
+        finished = finished.isEmpty() ? new ArrayList<>(2) : finished;
         finished.add(request);
     }
 }

@@ -1,7 +1,5 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteWriter;
-
 /** A stream of bytes to a node. No method may block, or call the listener before it returns. */
 public interface Link {
     /**
@@ -12,21 +10,12 @@ public interface Link {
      */
     boolean send(byte[] frame, boolean alone);
 
-    /** As {@link #send(byte[], boolean)}, for a frame in pieces. */
-    default boolean send(byte[][] pieces, boolean alone) {
-        ByteWriter frame = new ByteWriter(lengthOf(pieces));
-        for (byte[] piece : pieces) {
-            frame.raw(piece);
-        }
-        return send(frame.array(), alone);
-    }
-
-    static int lengthOf(byte[][] pieces) {
-        int length = 0;
-        for (byte[] piece : pieces) {
-            length += piece.length;
-        }
-        return length;
+    /**
+     * As {@link #send(byte[], boolean)}. If a lent array has been changed, either this throws {@link
+     * LentArrayChangedException} and sends nothing, or the link breaks before the frame's end.
+     */
+    default boolean send(Frame frame, boolean alone) {
+        return send(frame.toArray(), alone);
     }
 
     void close();

@@ -1,7 +1,7 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.Values;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a method does, as far as numbering and resuming its calls depend on that. */
 enum Nature {
@@ -19,44 +19,46 @@ enum Nature {
     RELEASE,
     DELETE;
 
-    static Nature of(byte[] operation) {
-        ByteReader in = new ByteReader(operation);
-        String method = typeAndMethod(in);
-        return switch (method) {
-            case "counter get",
-                    "map get",
-                    "map size",
-                    "map all",
-                    "map page",
-                    "map keys",
-                    "latch count",
-                    "barrier status",
-                    "allreduce status",
-                    "tasks status",
-                    "value get",
-                    "queue size",
-                    "queue peek",
-                    "semaphore available",
-                    "checkpoint get" -> READ;
-            case "value await", "latch await", "barrier await-round", "allreduce total", "tasks await" -> WATCH;
-            case "barrier await" -> namesParty(in) ? NAMED_ARRIVAL : ARRIVAL;
-            case "allreduce reduce", "allreduce allgather", "allreduce broadcast" -> NAMED_ARRIVAL;
-            case "tasks claim" -> WATCH;
-            case "tasks stage", "tasks finish" -> NAMED_ARRIVAL;
-            case "queue take" -> TAKE;
-            case "semaphore acquire" -> ACQUIRE;
-            case "semaphore renew" -> RENEW;
-            case "semaphore release" -> RELEASE;
-            default -> method.endsWith(" delete") ? DELETE : CHANGE;
-        };
-    }
+    private static final Map<String, Map<String, Nature>> BY_TYPE_AND_METHOD = Map.of(
+            "counter", Map.of("get", READ),
+            "map", Map.of("get", READ, "size", READ, "all", READ, "page", READ, "keys", READ),
+            "latch", Map.of("count", READ, "await", WATCH),
+            "barrier", Map.of("status", READ, "await-round", WATCH, "await", ARRIVAL),
+            "allreduce",
+                    Map.of(
+                            "status",
+                            READ,
+                            "total",
+                            WATCH,
+                            "reduce",
+                            NAMED_ARRIVAL,
+                            "allgather",
+                            NAMED_ARRIVAL,
+                            "broadcast",
+                            NAMED_ARRIVAL),
+            "tasks",
+                    Map.of(
+                            "status",
+                            READ,
+                            "await",
+                            WATCH,
+                            "claim",
+                            WATCH,
+                            "stage",
+                            NAMED_ARRIVAL,
+                            "finish",
+                            NAMED_ARRIVAL),
+            "value", Map.of("get", READ, "await", WATCH),
+            "queue", Map.of("size", READ, "peek", READ, "take", TAKE),
+            "semaphore", Map.of("available", READ, "acquire", ACQUIRE, "renew", RENEW, "release", RELEASE),
+            "checkpoint", Map.of("get", READ));
 
-    /** Whether it may wait for something that it would then take from other clients. */
-    static boolean takes(byte[] operation) {
-        return switch (typeAndMethod(new ByteReader(operation))) {
-            case "queue take", "semaphore acquire", "semaphore reacquire" -> true;
-            default -> false;
-        };
+    static Nature of(String type, String method, @Nullable Object[] arguments) {
+        if (method.equals("delete")) {
+            return DELETE;
+        }
+        Nature nature = BY_TYPE_AND_METHOD.getOrDefault(type, Map.of()).getOrDefault(method, CHANGE);
+        return nature == ARRIVAL && arguments.length > 1 && arguments[1] != null ? NAMED_ARRIVAL : nature;
     }
 
     /** Whether it acts on a lease, which must be possible wherever the client stands in its program. */
@@ -67,18 +69,5 @@ enum Nature {
     /** Whether making it twice is the same as making it once. */
     boolean isRepeatable() {
         return this == WATCH || this == NAMED_ARRIVAL;
-    }
-
-    private static String typeAndMethod(ByteReader operation) {
-        String type = operation.text();
-        operation.skip(operation.count());
-        return type + " " + operation.text();
-    }
-
-    private static boolean namesParty(ByteReader arguments) {
-        if (arguments.hasMore()) {
-            Values.read(arguments);
-        }
-        return arguments.hasMore() && Values.read(arguments) != null;
     }
 }

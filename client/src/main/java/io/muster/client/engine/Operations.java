@@ -17,16 +17,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes what a call asks for, and refuses what no node would take before it can use up a number. */
 public final class Operations {
+    /** Also that of a varint of one byte. */
+    private static final int ASCII_LIMIT = 128;
+
     private Operations() {}
 
     /** Throws {@link DidNotHappenException} if the call is too large or cannot be encoded. */
     public static byte[] encode(String type, String name, String method, @Nullable Object... arguments) {
+        return of(type, name, method, arguments).bytes();
+    }
+
+    static EncodedOperation of(String type, String name, String method, @Nullable Object... arguments) {
+        return of(false, type, name, method, arguments);
+    }
+
+    static EncodedOperation of(boolean borrows, String type, String name, String method, @Nullable Object[] arguments) {
         ByteWriter names = new ByteWriter();
         ValueWriter out = new ValueWriter(names);
         try {
-            names.blob(name("a type's name", type))
-                    .blob(name("an object's name", name))
-                    .blob(name("a method's name", method));
+            writeName(names, "a type's name", type);
+            writeName(names, "an object's name", name);
+            writeName(names, "a method's name", method);
             long start = out.size();
             for (Object argument : arguments) {
                 checkSize("a vector's length", vectorLength(argument), maxLength(argument));
@@ -39,19 +50,7 @@ public final class Operations {
         } catch (IllegalArgumentException e) {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
-        return out.toArray();
-    }
-
-    /** Such as "counter trees add". */
-    static String describe(byte[] operation) {
-        ByteReader in = new ByteReader(operation);
-        return in.text() + " " + in.text() + " " + in.text();
-    }
-
-    static String objectOf(byte[] operation) {
-        ByteReader in = new ByteReader(operation);
-        in.skip(in.count());
-        return in.text();
+        return new EncodedOperation(type, name, method, Nature.of(type, method, arguments), out, borrows);
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {
@@ -73,6 +72,26 @@ public final class Operations {
                     what + " must be 1 to " + Limits.MAX_NAME_BYTES + " bytes, not " + bytes.length);
         }
         return bytes;
+    }
+
+    /** Most names are short and ASCII, and need no array of their own. */
+    private static void writeName(ByteWriter out, String what, String name) {
+        int length = name.length();
+        if (length > 0 && length < ASCII_LIMIT) {
+            int at = out.reserve(1 + length);
+            byte[] bytes = out.array();
+            bytes[at] = (byte) length;
+            int bits = 0;
+            for (int i = 0; i < length; i++) {
+                bits |= name.charAt(i);
+                bytes[at + 1 + i] = (byte) name.charAt(i);
+            }
+            if (bits < ASCII_LIMIT) {
+                return;
+            }
+            out.truncate(at);
+        }
+        out.blob(name(what, name));
     }
 
     private static int vectorLength(@Nullable Object argument) {

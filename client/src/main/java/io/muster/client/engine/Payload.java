@@ -11,10 +11,12 @@ sealed interface Payload permits SingleOperation, Chain {
     long bytes();
 
     /** The operation that is under way, or has failed. */
-    byte[] current();
+    EncodedOperation current();
 
-    /** That operation, and those after it. */
-    List<byte[]> remaining();
+    EncodedOperation operation(int index);
+
+    /** The current operation, and those after it. */
+    List<EncodedOperation> remaining();
 
     /** Takes the current operation's result, and says whether more follow. */
     boolean advance(@Nullable Object result);
@@ -24,6 +26,22 @@ sealed interface Payload permits SingleOperation, Chain {
 
     String describe();
 
-    /** Asks for the operations that have no result yet, each under a header of the call's. The frame is in pieces, so as not to copy them. */
-    byte[][] frame(Call call, long namespace, ProgramOrder program, long now);
+    /** Asks for the operations that have no result yet, each under a header of the call's. */
+    Frame frame(Call call, long namespace, ProgramOrder program, long now);
+
+    /** Ends the loans of its arrays, for a call that may outlive its request. */
+    default void giveBack() {
+        for (int i = 0; i < length(); i++) {
+            operation(i).giveBack();
+        }
+    }
+
+    default boolean isSpoiled() {
+        for (int i = 0; i < length(); i++) {
+            if (operation(i).isSpoiled()) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

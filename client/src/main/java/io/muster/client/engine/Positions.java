@@ -1,12 +1,12 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Position;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Counts a named client's calls from one checkpoint to the next: changes by object, and reads from the last change or wait. */
 final class Positions {
@@ -15,8 +15,11 @@ final class Positions {
     private static final Set<Nature> READS = EnumSet.of(Nature.READ, Nature.WATCH, Nature.RENEW, Nature.RELEASE);
 
     final long floor;
-    private final Map<String, Long> changes = new HashMap<>(4);
-    private final Map<ByteBuffer, Long> reads = new HashMap<>(2);
+    private final ChangeCounts changes = new ChangeCounts();
+
+    /** Since the anchor. Null if there are none, as a new map is in the cache and a kept one is not. */
+    private @Nullable Map<EncodedOperation, Long> reads;
+
     private long sequence;
     private long ordinal;
     private long anchor;
@@ -38,23 +41,24 @@ final class Positions {
     }
 
     Set<String> changedObjects() {
-        return changes.keySet();
+        return changes.objects();
     }
 
     Position take(Request<?> request) {
-        byte[] operation = request.payload.current();
-        String object = Operations.objectOf(operation);
+        EncodedOperation operation = request.payload.current();
+        String object = operation.object;
         Nature nature = natureOf(request);
         long ownOrdinal = ordinal == 0 ? 0 : ordinal++;
         if (!READS.contains(nature)) {
-            long count = changes.merge(object, 1L, Long::sum);
+            long count = changes.increment(object);
             anchorAt(fnv(FNV_OFFSET, object.getBytes(StandardCharsets.UTF_8)) + count + branch);
             return new Position(floor, sequence++, ownOrdinal, count, 0, 0);
         }
-        long repeat = reads.merge(ByteBuffer.wrap(operation), 1L, Long::sum);
-        Position position = new Position(floor, sequence, ownOrdinal, changes.getOrDefault(object, 0L), repeat, anchor);
+        reads = reads == null ? new HashMap<>(2) : reads;
+        long repeat = reads.merge(operation, 1L, Long::sum);
+        Position position = new Position(floor, sequence, ownOrdinal, changes.of(object), repeat, anchor);
         if (nature == Nature.WATCH || nature == Nature.RELEASE) {
-            waitedFor(operation);
+            waitedFor(operation.bytes());
         }
         return position;
     }
@@ -74,12 +78,12 @@ final class Positions {
     }
 
     private static Nature natureOf(Request<?> request) {
-        return request.kind == Request.Kind.READ ? Nature.READ : Nature.of(request.payload.current());
+        return request.kind == Request.Kind.READ ? Nature.READ : request.payload.current().nature;
     }
 
     private void anchorAt(long newAnchor) {
         anchor = newAnchor;
-        reads.clear();
+        reads = null;
     }
 
     private static long fnv(long start, byte[] bytes) {

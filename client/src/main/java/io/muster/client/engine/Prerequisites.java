@@ -41,7 +41,9 @@ final class Prerequisites {
     }
 
     void settled(Call call) {
-        repeatedReads.remove(call);
+        if (!repeatedReads.isEmpty()) { // Or the call would be given a hash code, which is slow.
+            repeatedReads.remove(call);
+        }
         checkpoint = call.equals(checkpoint) ? null : checkpoint;
         call.followers.forEach(follower -> follower.prerequisites.remove(call));
     }
@@ -58,6 +60,6 @@ final class Prerequisites {
     }
 
     private static String objectOf(Request<?> part) {
-        return Operations.objectOf(part.payload.current());
+        return part.payload.current().object;
     }
 }

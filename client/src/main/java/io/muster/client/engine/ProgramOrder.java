@@ -65,7 +65,7 @@ final class ProgramOrder {
         if (!(request.payload instanceof SingleOperation) || !request.kind.canBeChained()) {
             return false;
         }
-        Nature nature = Nature.of(request.payload.current());
+        Nature nature = request.payload.current().nature;
         return request.kind == Request.Kind.READ || nature == Nature.READ || nature == Nature.WATCH;
     }
 
@@ -117,7 +117,7 @@ final class ProgramOrder {
         giveUpRefusedCalls();
         boolean repeated = unsettled.values().stream().anyMatch(call -> call.kind == Request.Kind.CHECKPOINT);
         long floor = repeated ? positions.floor : positions.sequence() + 1;
-        request.payload = checkpointOperation("save", POSITIONAL + floor, request.payload.current());
+        request.payload = checkpointOperation("save", POSITIONAL + floor, request.state);
         if (repeated) {
             replaceRefusedCheckpoint(request);
         }
@@ -207,17 +207,18 @@ final class ProgramOrder {
         Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
         call.sequence = ++callsMade;
         call.positions = new ArrayList<>(call.payload.length());
-        for (Request<?> part : request.parts()) {
-            call.positions.add(positions.take(part));
+        List<Request<?>> parts = request.parts();
+        for (int i = 0; i < parts.size(); i++) {
+            call.positions.add(positions.take(parts.get(i)));
         }
-        prerequisites.add(call, request.parts());
+        prerequisites.add(call, parts);
         return call;
     }
 
     /** Nothing tells whether those changes were a first attempt, which is now repeated, or were setting up. */
     private static void requireUnchanged(Request<?> request, Set<String> changed) {
         for (Request<?> part : request.parts()) {
-            String object = Operations.objectOf(part.payload.current());
+            String object = part.payload.current().object;
             if (changed.contains(object) && Positions.isChange(part)) {
                 throw new IllegalStateException(
                         "'" + object + "' was changed before the first resume, so this call may "
@@ -251,7 +252,7 @@ final class ProgramOrder {
         }
     }
 
-    private Payload checkpointOperation(String method, Object... arguments) {
-        return new SingleOperation(Operations.encode("checkpoint", "$checkpoint/" + name, method, arguments));
+    private Payload checkpointOperation(String method, @Nullable Object... arguments) {
+        return new SingleOperation(Operations.of("checkpoint", "$checkpoint/" + name, method, arguments));
     }
 }

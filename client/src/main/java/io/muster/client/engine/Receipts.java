@@ -1,9 +1,6 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteReader;
-import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +24,7 @@ final class Receipts {
     private final List<Receipt> owed = new ArrayList<>(0);
 
     private static final class Receipt {
-        final byte[] operation;
+        final EncodedOperation operation;
         final GeneratedId id;
         final long sequence;
         boolean urgent;
@@ -35,7 +32,7 @@ final class Receipts {
         @Nullable
         Call call;
 
-        Receipt(byte[] operation, GeneratedId id, long sequence) {
+        Receipt(EncodedOperation operation, GeneratedId id, long sequence) {
             this.operation = operation;
             this.id = id;
             this.sequence = sequence;
@@ -85,7 +82,7 @@ final class Receipts {
             if (older.call == null
                     && older.id == added.id
                     && older.sequence < added.sequence
-                    && Arrays.equals(older.operation, added.operation)) {
+                    && older.operation.equals(added.operation)) {
                 added.urgent |= owed.remove(i).urgent;
             }
         }
@@ -95,8 +92,7 @@ final class Receipts {
         }
     }
 
-    private static byte[] operationFor(byte[] operation) {
-        ByteReader in = new ByteReader(operation);
-        return new ByteWriter().blob(in.blob()).blob(in.blob()).text("receipt").toArray();
+    private static EncodedOperation operationFor(EncodedOperation operation) {
+        return Operations.of(operation.type, operation.object, "receipt");
     }
 }

@@ -59,8 +59,10 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     private final Function<Object, T> convert;
     private @Nullable Supplier<T> atWaitLimit;
 
-    /** For a checkpoint, only its state: the rest depends on the number that it gets. */
     Payload payload = SingleOperation.NONE;
+
+    /** A checkpoint's. Its payload depends on the number that it gets. */
+    byte @Nullable [] state;
 
     boolean system;
 
@@ -101,13 +103,14 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
             CallOptions options,
             Kind kind,
             Function<Object, T> convert,
+            boolean borrows,
             String type,
             String name,
             String method,
             @Nullable Object... arguments) {
         this(engine, options, kind, convert);
         try {
-            payload = new SingleOperation(Operations.encode(type, name, method, arguments));
+            payload = new SingleOperation(Operations.of(borrows, type, name, method, arguments));
             system = type.charAt(0) == Operation.SYSTEM_PREFIX;
         } catch (DidNotHappenException e) {
             failure = e;
@@ -121,7 +124,7 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     public static <T> Request<T> checkpoint(
             Engine engine, CallOptions options, byte[] state, Function<Object, T> convert) {
         Request<T> request = new Request<>(engine, options, Kind.CHECKPOINT, convert);
-        request.payload = new SingleOperation(state.clone());
+        request.state = state.clone();
         return request;
     }
 

@@ -1,19 +1,16 @@
 package io.muster.client.engine;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
-import io.muster.protocol.LittleEndian;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The payload of an ordinary call. It keeps no result, since its first ends the call. */
 final class SingleOperation implements Payload {
-    static final SingleOperation NONE = new SingleOperation(new byte[0]);
+    static final SingleOperation NONE = new SingleOperation(Operations.of("no", "such", "call"));
 
-    private final byte[] operation;
+    private final EncodedOperation operation;
 
-    SingleOperation(byte[] operation) {
+    SingleOperation(EncodedOperation operation) {
         this.operation = operation;
     }
 
@@ -28,12 +25,17 @@ final class SingleOperation implements Payload {
     }
 
     @Override
-    public byte[] current() {
+    public EncodedOperation operation(int index) {
         return operation;
     }
 
     @Override
-    public List<byte[]> remaining() {
+    public EncodedOperation current() {
+        return operation;
+    }
+
+    @Override
+    public List<EncodedOperation> remaining() {
         return List.of(operation);
     }
 
@@ -49,25 +51,25 @@ final class SingleOperation implements Payload {
 
     @Override
     public String describe() {
-        return Operations.describe(operation);
+        return operation.toString();
     }
 
     @Override
-    public byte[][] frame(Call call, long namespace, ProgramOrder program, long now) {
-        ByteWriter scratch = new ByteWriter(); // A new one is in the cache, and one kept for each client is not.
-        Frames.begin(scratch, Frames.CALL);
-        call.writeHeader(scratch.varint(call.requestId), namespace, program, 0, now);
-        LittleEndian.putInt(scratch.array(), 0, scratch.size() + operation.length - Integer.BYTES);
-        return new byte[][] {scratch.toArray(), operation};
+    public Frame frame(Call call, long namespace, ProgramOrder program, long now) {
+        int capacity = Chain.HEADER_BYTES + Long.BYTES * 2 + program.name().length + operation.copiedBytes();
+        Frame frame = Frame.begin(Frames.CALL, call.requestId, capacity);
+        call.writeHeader(frame.out, namespace, program, 0, now);
+        operation.addTo(frame);
+        return frame.end();
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof SingleOperation single && Arrays.equals(operation, single.operation);
+        return other instanceof SingleOperation single && operation.equals(single.operation);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(operation);
+        return operation.hashCode();
     }
 }

@@ -1,41 +1,35 @@
 package io.muster.client.net;
 
-import java.util.ArrayList;
-import java.util.List;
+import io.muster.client.engine.Frame;
 
 /** Where callers leave a link's frames. It has a lock of its own, so that they never wait for a system call. */
 final class Inbox {
     private static final int HIGH_WATER_BYTES = 1 << 20;
 
-    private final List<byte[]> frames = new ArrayList<>(2);
-    private long bytes;
+    private final Outbox frames = new Outbox();
     private long bytesBeingWritten;
     private boolean full;
 
     /** Returns whether the frame is the first since the last flush, so that the caller must arrange the next. */
-    synchronized boolean add(byte[]... pieces) {
-        for (byte[] piece : pieces) {
-            frames.add(piece);
-            bytes += piece.length;
-        }
-        return frames.size() == pieces.length;
+    synchronized boolean add(Frame frame) {
+        boolean first = frames.isEmpty();
+        frames.add(frame);
+        return first;
     }
 
     /** Once false, it stays so until {@link #leftToWrite} returns true. */
     synchronized boolean hasRoom() {
-        full |= bytes + bytesBeingWritten > HIGH_WATER_BYTES;
+        full |= frames.bytes() + bytesBeingWritten > HIGH_WATER_BYTES;
         return !full;
     }
 
     synchronized boolean isWritten() {
-        return bytes + bytesBeingWritten == 0;
+        return frames.bytes() + bytesBeingWritten == 0;
     }
 
     synchronized void moveTo(Outbox outbox) {
-        frames.forEach(outbox::add);
-        frames.clear();
-        bytesBeingWritten += bytes;
-        bytes = 0;
+        bytesBeingWritten += frames.bytes();
+        outbox.takeAll(frames);
     }
 
     /** Takes what remains after a flush, and returns whether that made room for callers who were told to stop. */

@@ -1,14 +1,26 @@
 package io.muster.client.net;
 
+import io.muster.client.engine.Frame;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
-/** Frames that a socket has not taken yet. */
+/** Frames that a socket has not taken yet. They are linked, as a queue's array would be cold at every call. */
 final class Outbox {
-    private final Deque<byte[]> frames = new ArrayDeque<>(2);
+    private @Nullable Node first;
+    private @Nullable Node last;
     private int takenOfFirst;
     private long bytes;
+
+    private static final class Node {
+        final Frame frame;
+
+        @Nullable
+        Node next;
+
+        Node(Frame frame) {
+            this.frame = frame;
+        }
+    }
 
     long bytes() {
         return bytes;
@@ -18,21 +30,27 @@ final class Outbox {
         return bytes == 0;
     }
 
-    void add(byte[] frame) {
-        frames.add(frame);
-        bytes += frame.length;
+    void add(Frame frame) {
+        Node node = new Node(frame);
+        append(node, node, frame.length());
+    }
+
+    /** Empties the other, of which nothing has been removed. */
+    void takeAll(Outbox other) {
+        if (other.first != null) {
+            append(other.first, other.last, other.bytes);
+            other.first = other.last = null;
+            other.bytes = 0;
+        }
     }
 
     /** Fills the buffer with as many of the next bytes as fit, ready for reading, without removing them. */
     ByteBuffer peek(ByteBuffer buffer) {
         buffer.clear();
         int offset = takenOfFirst;
-        for (byte[] frame : frames) {
-            buffer.put(frame, offset, Math.min(frame.length - offset, buffer.remaining()));
+        for (Node node = first; node != null && buffer.hasRemaining(); node = node.next) {
+            node.frame.copyTo(buffer, offset);
             offset = 0;
-            if (!buffer.hasRemaining()) {
-                break;
-            }
         }
         return buffer.flip();
     }
@@ -40,8 +58,22 @@ final class Outbox {
     void remove(int count) {
         bytes -= count;
         takenOfFirst += count;
-        while (!frames.isEmpty() && takenOfFirst >= frames.element().length) {
-            takenOfFirst -= frames.remove().length;
+        while (first != null && takenOfFirst >= first.frame.length()) {
+            Node taken = first;
+            takenOfFirst -= taken.frame.length();
+            first = taken.next;
+            taken.next = null; // Or one that the collector has promoted would keep all later ones alive.
         }
+        last = first == null ? null : last;
+    }
+
+    private void append(Node head, @Nullable Node tail, long addedBytes) {
+        if (last == null) {
+            first = head;
+        } else {
+            last.next = head;
+        }
+        last = tail;
+        bytes += addedBytes;
     }
 }

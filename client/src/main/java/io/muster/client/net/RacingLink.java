@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import io.muster.client.engine.Frame;
 import io.muster.client.engine.Link;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -79,9 +80,9 @@ final class RacingLink implements Link {
     }
 
     @Override
-    public boolean send(byte[][] pieces, boolean alone) {
+    public boolean send(Frame frame, boolean alone) {
         Link won = winner;
-        return won == null ? Link.super.send(pieces, alone) : won.send(pieces, alone);
+        return won == null ? Link.super.send(frame, alone) : won.send(frame, alone);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.muster.client.net;
 
+import io.muster.client.engine.Frame;
+import io.muster.client.engine.LentArrayChangedException;
 import io.muster.client.engine.Link;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class SocketLink implements Link {
     /** The JDK copies a heap buffer through a direct one that it then keeps for the thread, so this stays small. */
     private static final int MAX_DIRECT_WRITE_BYTES = 64 << 10;
-
-    /** Below this, one copy costs less than queueing a frame's pieces one by one. */
-    private static final int MAX_JOINED_BYTES = 512;
 
     private final Loop loop;
     private final Listener listener;
@@ -77,21 +76,20 @@ final class SocketLink implements Link {
 
     @Override
     public boolean send(byte[] frame, boolean alone) {
-        return (mayWriteDirectly(alone) && writeDirectly(frame)) || queue(frame);
+        return send(Frame.of(frame), alone);
     }
 
     @Override
-    public boolean send(byte[][] pieces, boolean alone) {
-        int mostJoined = mayWriteDirectly(alone) ? MAX_DIRECT_WRITE_BYTES : MAX_JOINED_BYTES;
-        return Link.lengthOf(pieces) <= mostJoined ? Link.super.send(pieces, alone) : queue(pieces);
+    public boolean send(Frame frame, boolean alone) {
+        return (mayWriteDirectly(alone) && writeDirectly(frame)) || queue(frame);
     }
 
     private static boolean mayWriteDirectly(boolean alone) {
         return alone && !(Thread.currentThread() instanceof Loop);
     }
 
-    private boolean queue(byte[]... pieces) {
-        if (inbox.add(pieces)) {
+    private boolean queue(Frame frame) {
+        if (inbox.add(frame)) {
             if (Thread.currentThread() instanceof Loop current) {
                 current.flushSoon(this);
             } else {
@@ -116,8 +114,8 @@ final class SocketLink implements Link {
         boolean drained;
         try {
             drained = write((Loop) Thread.currentThread());
-        } catch (IOException e) {
-            fail(e);
+        } catch (IOException | LentArrayChangedException e) {
+            fail(e); // Only the end of the stream can take back a frame that has been begun.
             return;
         }
         if (drained) {
@@ -202,18 +200,19 @@ final class SocketLink implements Link {
     }
 
     /** Saves waking the loop, and says whether it took the frame. A failure is left for the loop to meet again. */
-    private synchronized boolean writeDirectly(byte[] frame) {
+    private synchronized boolean writeDirectly(Frame frame) {
         if (socket == null
                 || !connected
                 || tls != null
                 || !inbox.isWritten()
-                || frame.length > MAX_DIRECT_WRITE_BYTES) {
+                || frame.length() > MAX_DIRECT_WRITE_BYTES) {
             return false;
         }
         try {
-            int written = socket.write(ByteBuffer.wrap(frame));
-            if (written < frame.length) {
-                inbox.add(Arrays.copyOfRange(frame, written, frame.length));
+            byte[] bytes = frame.toArray();
+            int written = socket.write(ByteBuffer.wrap(bytes));
+            if (written < bytes.length) {
+                inbox.add(Frame.of(Arrays.copyOfRange(bytes, written, bytes.length)));
                 loop.execute(this::flush);
             }
             return true;

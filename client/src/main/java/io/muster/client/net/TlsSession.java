@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import io.muster.client.engine.Frame;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
@@ -52,7 +53,7 @@ final class TlsSession {
             if (result.bytesProduced() == 0) {
                 return;
             }
-            records.add(Arrays.copyOf(record.array(), record.position()));
+            records.add(Frame.of(Arrays.copyOf(record.array(), record.position())));
             frames.remove(result.bytesConsumed());
             if (!plain.hasRemaining()) {
                 frames.peek(plain);

@@ -60,12 +60,12 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
 
     @Override
     public CompletableFuture<?> merge(String map, String key, long[] values) {
-        return muster.map(map).mergeAsync(key, values);
+        return muster.withLentArrays().map(map).mergeAsync(key, values);
     }
 
     @Override
     public CompletableFuture<?> merge(String map, String key, double[] values) {
-        return muster.map(map).mergeAsync(key, values);
+        return muster.withLentArrays().map(map).mergeAsync(key, values);
     }
 
     @Override
@@ -75,7 +75,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
 
     @Override
     public CompletableFuture<?> mergeAll(String map, Map<String, long[]> entries) {
-        return muster.map(map).mergeAllAsync(entries);
+        return muster.withLentArrays().map(map).mergeAllAsync(entries);
     }
 
     @Override
@@ -91,6 +91,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     @Override
     public CompletableFuture<long[]> reduce(Party party, long[] values, Duration deadline) {
         return muster.withDeadline(deadline)
+                .withLentArrays()
                 .allreduce(party.allreduce(), party.parties())
                 .reduceAsync(party.number(), party.round(), values);
     }
@@ -98,6 +99,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     @Override
     public CompletableFuture<double[]> reduce(Party party, double[] values, Duration deadline) {
         return muster.withDeadline(deadline)
+                .withLentArrays()
                 .allreduce(party.allreduce(), party.parties())
                 .reduceAsync(party.number(), party.round(), values);
     }

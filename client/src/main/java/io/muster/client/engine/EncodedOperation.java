@@ -1,0 +1,120 @@
+package io.muster.client.engine;
+
+import io.muster.protocol.ValueWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One method call on one object, as it is sent. Equal ones have the same bytes. */
+final class EncodedOperation {
+    /** Smaller arrays cost less to copy than to check. */
+    private static final int LEAST_LENT_BYTES = 2048;
+
+    final String type;
+    final String object;
+    private final String method;
+    final Nature nature;
+    final int length;
+
+    /** All of it, but for the elements of lent arrays. */
+    private final byte[] own;
+
+    private final List<Loan> loans;
+
+    private record Loan(int at, Piece piece) {}
+
+    EncodedOperation(String type, String object, String method, Nature nature, ValueWriter encoded, boolean borrows) {
+        this.type = type;
+        this.object = object;
+        this.method = method;
+        this.nature = nature;
+        length = Math.toIntExact(encoded.size());
+        if (borrows && encoded.gapBytes() >= LEAST_LENT_BYTES) {
+            own = encoded.withoutGaps();
+            loans = new ArrayList<>(encoded.gaps().size());
+            for (ValueWriter.Gap gap : encoded.gaps()) {
+                loans.add(new Loan(gap.at(), Piece.borrowing(gap.elements())));
+            }
+        } else {
+            own = encoded.toArray();
+            loans = List.of();
+        }
+    }
+
+    /** Whether it may wait for something that it would then take from other clients. */
+    boolean takes() {
+        return nature == Nature.TAKE
+                || nature == Nature.ACQUIRE
+                || (type.equals("semaphore") && method.equals("reacquire"));
+    }
+
+    /** About how much of it a frame copies. */
+    int copiedBytes() {
+        return own.length <= Frame.MAX_COPIED_BYTES ? own.length : 0;
+    }
+
+    void addTo(Frame frame) {
+        if (loans.isEmpty()) {
+            frame.add(own);
+            return;
+        }
+        int from = 0;
+        for (int i = 0; i < loans.size(); i++) {
+            Loan loan = loans.get(i);
+            frame.out.raw(own, from, loan.at - from);
+            frame.add(loan.piece);
+            from = loan.at;
+        }
+        frame.out.raw(own, from, own.length - from);
+    }
+
+    /** From now on the caller may change the arrays that it lent. */
+    void giveBack() {
+        loans.forEach(loan -> loan.piece.giveBack());
+    }
+
+    /** Whether its bytes are lost, because a lent array was changed. */
+    boolean isSpoiled() {
+        for (int i = 0; i < loans.size(); i++) {
+            if (loans.get(i).piece.isChanged()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Ends any loan. Those of a spoiled operation, which is never sent, lack the lent arrays. */
+    byte[] bytes() {
+        if (loans.isEmpty()) {
+            return own;
+        }
+        giveBack();
+        if (isSpoiled()) {
+            return own;
+        }
+        Frame whole = new Frame(own.length);
+        addTo(whole);
+        return whole.toArray();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return this == other
+                || (other instanceof EncodedOperation that
+                        && length == that.length
+                        && Arrays.equals(bytes(), that.bytes())
+                        && !isSpoiled());
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(bytes());
+    }
+
+    /** Such as "counter trees add". */
+    @Override
+    public String toString() {
+        return type + " " + object + " " + method;
+    }
+}

@@ -1,0 +1,100 @@
+package io.muster.client.engine;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Elements;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Part of an operation's bytes: the client's own, or an array that the caller has lent, which is encoded each time it
+ * is sent. A loan notes a checksum of each block when the call is made, and gives out no block that differs. So every
+ * copy of a call holds what the caller passed, or is not sent. Thread-safe.
+ */
+final class Piece {
+    /** Stays in the fastest cache from its encoding to its copying. */
+    private static final int BLOCK_BYTES = 16 << 10;
+
+    private static final ThreadLocal<ByteWriter> BLOCK = ThreadLocal.withInitial(() -> new ByteWriter(BLOCK_BYTES));
+
+    final int length;
+    private Elements elements;
+
+    /** Null if the bytes are the client's own. */
+    private int @Nullable [] checksums;
+
+    private boolean changed;
+
+    private Piece(Elements elements) {
+        this.elements = elements;
+        length = Math.toIntExact(elements.bytes());
+    }
+
+    static Piece owning(byte[] bytes) {
+        return new Piece(Elements.of(bytes));
+    }
+
+    static Piece borrowing(Elements elements) {
+        Piece piece = new Piece(elements);
+        int[] checksums = new int[(piece.length + BLOCK_BYTES - 1) / BLOCK_BYTES];
+        for (int block = 0; block < checksums.length; block++) {
+            checksums[block] = checksum(piece.encode(block));
+        }
+        piece.checksums = checksums;
+        return piece;
+    }
+
+    /** Whether it has been found to differ from what was lent. */
+    synchronized boolean isChanged() {
+        return changed;
+    }
+
+    /** Copies as much as fits, from that byte on. */
+    synchronized void copyTo(ByteBuffer target, int from) {
+        int[] expected = checksums;
+        if (expected == null) {
+            target.put((byte[]) elements.array(), from, Math.min(length - from, target.remaining()));
+            return;
+        }
+        for (int at = from; at < length && target.hasRemaining(); ) {
+            ByteWriter block = encode(at / BLOCK_BYTES);
+            changed |= checksum(block) != expected[at / BLOCK_BYTES];
+            if (changed) {
+                throw new LentArrayChangedException();
+            }
+            int count = Math.min(block.size() - at % BLOCK_BYTES, target.remaining());
+            target.put(block.array(), at % BLOCK_BYTES, count);
+            at += count;
+        }
+    }
+
+    /** Ends the loan by taking a copy, unless it is too late for that. */
+    synchronized void giveBack() {
+        if (checksums == null || changed) {
+            return;
+        }
+        try {
+            ByteBuffer copy = ByteBuffer.allocate(length);
+            copyTo(copy, 0);
+            elements = Elements.of(copy.array());
+            checksums = null;
+        } catch (LentArrayChangedException noted) {
+            // What has been sent so far was right, so this matters only if it must be sent again.
+        }
+    }
+
+    private ByteWriter encode(int block) {
+        int perBlock = BLOCK_BYTES / elements.width();
+        int first = block * perBlock;
+        ByteWriter out = BLOCK.get();
+        out.truncate(0);
+        elements.writeTo(out, first, Math.min(perBlock, elements.count() - first));
+        return out;
+    }
+
+    private static int checksum(ByteWriter block) {
+        CRC32C crc = new CRC32C();
+        crc.update(block.array(), 0, block.size());
+        return (int) crc.getValue();
+    }
+}
