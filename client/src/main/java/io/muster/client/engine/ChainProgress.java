@@ -40,10 +40,10 @@ final class ChainProgress {
         return done.nextClearBit(call + 1);
     }
 
-    /** The results so far, by call. A copy, since a chain that was given up goes on when it is repeated. */
+    /** The results so far, by call. A copy if it has not ended, since it goes on when it is repeated. */
     @Nullable
     Result[] results() {
-        return succeeded.clone();
+        return current == succeeded.length ? succeeded : succeeded.clone();
     }
 
     /** Takes the current call's result, and says whether more follow. */

@@ -63,6 +63,7 @@ final class ChainRequest<T> extends Request<T> {
             Request<?> link = links.get(i);
             Result done = i < linkResults.length ? linkResults[i] : null;
             if (done != null) {
+                linkResults[i] = null;
                 link.value = done.value();
                 link.deliver();
             } else {

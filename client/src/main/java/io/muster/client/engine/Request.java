@@ -205,9 +205,12 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     /** Runs the caller's callbacks, so the engine's lock must not be held. */
     @SuppressWarnings("NullAway") // Each converter knows whether its method can return null.
     void deliver() {
+        Object result = value;
+        value = null; // A request that waited may be in the old generation, where it keeps this alive long after its
+        // end.
         if (failure == null) {
             try {
-                complete(convert.apply(value));
+                complete(convert.apply(result));
             } catch (RuntimeException e) { // Such as a value of another type than the method promises.
                 super.completeExceptionally(e);
             }

@@ -25,6 +25,9 @@ final class SocketLink implements Link {
     /** The JDK copies a heap buffer through a direct one that it then keeps for the thread, so this stays small. */
     private static final int MAX_DIRECT_WRITE_BYTES = 64 << 10;
 
+    /** Finishing one large reply before the next link begins its own keeps few of them in memory at once. */
+    private static final int MAX_READS_IN_A_ROW = 16;
+
     private final Loop loop;
     private final Listener listener;
     private final Inbox inbox = new Inbox();
@@ -131,8 +134,9 @@ final class SocketLink implements Link {
                 listener.progressed();
                 flush();
             }
-            if (ready.isReadable()) {
-                read((SocketChannel) ready.channel());
+            boolean more = ready.isReadable();
+            for (int reads = 0; more && reads < MAX_READS_IN_A_ROW; reads++) {
+                more = read((SocketChannel) ready.channel());
             }
         } catch (IOException | CancelledKeyException e) {
             fail(e);
@@ -178,11 +182,13 @@ final class SocketLink implements Link {
         }
     }
 
-    private void read(SocketChannel from) throws IOException {
+    /** Says whether it filled the buffer. */
+    private boolean read(SocketChannel from) throws IOException {
         ByteBuffer buffer = tls == null ? loop.readBuffer.clear() : tls.prepare(loop.readBuffer);
         if (from.read(buffer) < 0) {
             throw new EOFException("the node closed the connection");
         }
+        boolean filled = !buffer.hasRemaining();
         int count = buffer.flip().remaining();
         if (tls == null) {
             buffer.get(loop.plainBytes, 0, count);
@@ -197,6 +203,7 @@ final class SocketLink implements Link {
         } else {
             listener.progressed(); // A node that is shaking hands is alive.
         }
+        return filled;
     }
 
     /** Saves waking the loop, and says whether it took the frame. A failure is left for the loop to meet again. */

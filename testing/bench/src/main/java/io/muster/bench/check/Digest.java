@@ -1,5 +1,6 @@
 package io.muster.bench.check;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,11 @@ public final class Digest {
     }
 
     private final long[] weights;
+
+    /** A round's workers all read one total, and comparing is faster than hashing. */
+    private volatile @Nullable Known latest;
+
+    private record Known(double[] values, long digest) {}
 
     public Digest(int length) {
         weights = LongStream.range(0, length).map(Digest::weight).toArray();
@@ -54,11 +60,16 @@ public final class Digest {
         if (values.length != weights.length) {
             return weight(~values.length);
         }
+        Known known = latest;
+        if (known != null && Arrays.equals(values, known.values)) {
+            return known.digest;
+        }
         long digest = 0;
         for (int i = 0; i < weights.length; i++) {
             long bits = Double.doubleToRawLongBits(values[i]);
             digest += weights[i] * (bits ^ bits >>> Integer.SIZE); // Or two wrong signs would cancel.
         }
+        latest = new Known(values.clone(), digest);
         return digest;
     }
 }

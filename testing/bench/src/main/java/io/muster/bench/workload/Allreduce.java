@@ -64,8 +64,8 @@ final class Allreduce extends NamedWorkers {
                         completion.completed(2 * run.options().bytes(), failure);
                     });
         });
-        if (worker == numbers.length - 1) {
-            // While the others wait, so that drawing the next plan holds up nobody.
+        if (worker == 0) {
+            // A whole round ahead, so that drawing the next plan holds up nobody.
             CompletableFuture.runAsync(() -> plans.computeIfAbsent(round.number + 1, this::draw));
             plans.remove(round.number - 2);
         }

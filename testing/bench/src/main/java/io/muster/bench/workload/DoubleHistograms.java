@@ -62,12 +62,12 @@ final class DoubleHistograms implements HistogramPool {
 
     @Override
     public CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline) {
-        return caller.reduce(party, values[histogram], deadline).thenApply(digest::ofBits);
+        return HistogramPool.digested(caller.reduce(party, values[histogram], deadline), digest::ofBits);
     }
 
     @Override
     public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
-        return caller.readDoubles(map, key).thenApply(digest::ofBits);
+        return HistogramPool.digested(caller.readDoubles(map, key), digest::ofBits);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.muster.bench.store.Merger;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,17 @@ interface HistogramPool {
             case LONG -> new LongHistograms(size, length, random);
             case DOUBLE -> new DoubleHistograms(size, length, random);
         };
+    }
+
+    /**
+     * Empties the future once it has been digested. After a long wait it is in the old generation, from where it would
+     * keep its vector alive, and a round of large ones would fill the heap.
+     */
+    static <T> CompletableFuture<Long> digested(CompletableFuture<T> total, Function<T, Long> digest) {
+        return total.thenApply(vector -> {
+            total.obtrudeValue(null);
+            return digest.apply(vector);
+        });
     }
 
     int size();

@@ -36,12 +36,13 @@ final class LongHistograms implements HistogramPool {
 
     @Override
     public CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline) {
-        return caller.reduce(party, samples.get(histogram).values(), deadline).thenApply(digest::of);
+        return HistogramPool.digested(
+                caller.reduce(party, samples.get(histogram).values(), deadline), digest::of);
     }
 
     @Override
     public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
-        return caller.read(map, key).thenApply(digest::of);
+        return HistogramPool.digested(caller.read(map, key), digest::of);
     }
 
     @Override
