@@ -24,7 +24,9 @@ LightGBM gathers C structures with their padding, so a differing allgather is no
 ## What went wrong
 
 - Python ignores an exception in a call from C, and a signal can raise one before the first `try`. So training has its own thread.
-- I guessed that the element width tells the type. With quantized gradients it is half the width that is summed. The reducer is now tried on two numbers.
+- Quantized gradients passed their tests, which had 1,800 rows. On the 19,020 rows of MAGIC, accuracy fell from 0.84 with one rank to 0.37 with two or three,
+  or LightGBM failed a check of its own. More quantization bins do the same to few rows, so it is probably where its sums outgrow 16 bits.
+  LightGBM 4.7's sockets give the same useless models bit for bit, so comparing with them proved nothing. They are refused.
 - Ranks with different numbers of features left one waiting. The first collective now compares that, and the parameters.
 - `interaction_constraints` ended in `bad_alloc`. It does so over LightGBM 4.7's own sockets too, in 4 of 6 runs with one segmentation fault among them, so it is refused.
 

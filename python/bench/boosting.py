@@ -33,7 +33,6 @@ def shard(seed, rows, features):
 
 def run_rank(options, run, rank, start, results):
     params = {"objective": "binary", "num_leaves": options.leaves, "num_threads": 1, "verbosity": -1}
-    params["use_quantized_grad"] = options.quantized
     data = lightgbm.Dataset(*shard([options.seed, rank], options.rows // options.ranks, options.features))
     if run is None:  # Before the clock starts, since LightGBM sleeps between its attempts to connect.
         ports = range(options.port, options.port + options.ranks)
@@ -88,7 +87,6 @@ def main():
     parser.add_argument("--features", type=int, default=28)
     parser.add_argument("--trees", type=int, default=100)
     parser.add_argument("--leaves", type=int, default=31)
-    parser.add_argument("--quantized", action="store_true", help="sets use_quantized_grad")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--warmups", type=int, default=1, help="untimed runs over Muster, for the nodes' compiler")
     parser.add_argument("--seed", type=int, default=1)

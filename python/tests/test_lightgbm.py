@@ -46,11 +46,10 @@ def undisturbed(client, params, ranks=3, name="undisturbed"):
     return {digest(booster) for booster in boosters}
 
 
-@pytest.mark.parametrize("settings", [BINARY, {**BINARY, "use_quantized_grad": True}], ids=["doubles", "quantized"])
-def test_the_model_is_that_of_lightgbms_own_sockets(client, settings):
+def test_the_model_is_that_of_lightgbms_own_sockets(client):
     """With two ranks, the sockets' sums are rounded once too."""
     first = free_ports(2)
-    params = {**settings, "num_leaves": 8, "num_threads": 1, "verbosity": -1, "tree_learner": "data"}
+    params = {**BINARY, "num_leaves": 8, "num_threads": 1, "verbosity": -1, "tree_learner": "data"}
     params.update(deterministic=True, force_col_wise=True, machines=f"127.0.0.1:{first},127.0.0.1:{first + 1}")
 
     def over_sockets(rank):
@@ -58,7 +57,7 @@ def test_the_model_is_that_of_lightgbms_own_sockets(client, settings):
         booster.free_network()
         return digest(booster)
 
-    assert undisturbed(client, settings, ranks=2) == set(in_threads(2, over_sockets))
+    assert undisturbed(client, BINARY, ranks=2) == set(in_threads(2, over_sockets))
 
 
 @pytest.mark.parametrize(
@@ -72,9 +71,8 @@ def test_the_model_is_that_of_lightgbms_own_sockets(client, settings):
             "feature_fraction": 0.8,
         },
         {"objective": "l1", "boosting": "dart", "feature_fraction_bynode": 0.6, "force_row_wise": True},
-        {**BINARY, "use_quantized_grad": True},
     ],
-    ids=["bagging", "dart", "quantized"],
+    ids=["bagging", "dart"],
 )
 def test_ranks_that_are_killed_and_run_again_give_the_undisturbed_model(run, client, start, params):
     fleet = [start(run, "model", rank, 3, params, dies_after=[13, 1, None][rank]) for rank in range(3)]
@@ -156,12 +154,18 @@ def test_ranks_that_disagree_all_fail_instead_of_waiting(client):
         {"device": "gpu"},
         {"machines": "a:1"},
         {"extra_tree": 1},
+        {"use_quantized_grad": True},
         {"interaction_constraints": [[0]]},
     ],
 )
 def test_settings_that_a_rerun_could_not_repeat_are_refused(client, setting):
     with pytest.raises(ValueError, match=next(iter(setting))):
         muster.lightgbm.train(client, "model", 0, 2, {**BINARY, **setting}, shard(0, BINARY))
+
+
+def test_a_quiet_training_prints_nothing(client, capfd):
+    undisturbed(client, BINARY, ranks=2)
+    assert capfd.readouterr().out == ""
 
 
 def test_a_dataset_with_its_own_bins_is_refused(client):

@@ -17,8 +17,7 @@ import numpy
 from ._rounds import DivergedError, Rounds
 
 _INTS = POINTER(ctypes.c_int32)
-_REDUCER = CFUNCTYPE(None, c_void_p, c_void_p, c_int, c_int)
-_REDUCE_SCATTER = CFUNCTYPE(None, c_void_p, c_int, c_int, _INTS, _INTS, c_int, c_void_p, c_int, POINTER(c_void_p))
+_REDUCE_SCATTER = CFUNCTYPE(None, c_void_p, c_int, c_int, _INTS, _INTS, c_int, c_void_p, c_int, c_void_p)
 _ALLGATHER = CFUNCTYPE(None, c_void_p, c_int, _INTS, _INTS, c_int, c_void_p, c_int)
 
 #: How a proposed split begins: its feature, two counts of rows, and its gain.
@@ -38,13 +37,14 @@ class Network:
         self._proposal_bytes = 2 * (_SPLIT_BYTES + 4 * max_cat_threshold)
         #: Where the last call had its histogram, if it was a sum.
         self._histogram_at: int | None = None
-        self._types: dict[int, Any] = {}
 
     @contextmanager
-    def installed(self) -> Iterator[None]:
-        """LightGBM's network belongs to the thread that installs it, and so does its way to the user's logger."""
+    def installed(self, verbosity: bytes) -> Iterator[None]:
+        """LightGBM's network belongs to the thread that installs it, and so do its logger and its verbosity."""
         library = vars(lightgbm.basic)["_LIB"]
         library.LGBM_RegisterLogCallback(library.callback)
+        # Any call that takes parameters sets the verbosity, and this one does nothing else.
+        library.LGBM_GetSampleCount(1, verbosity, ctypes.byref(c_int()))
         functions = _REDUCE_SCATTER(self._reduce_scatter), _ALLGATHER(self._allgather)
         if library.LGBM_NetworkInitWithFunctions(self._rounds.ranks, self._rounds.rank, *functions):
             raise lightgbm.basic.LightGBMError(library.LGBM_GetLastError().decode())
@@ -60,15 +60,16 @@ class Network:
         self._rounds.between_iterations()
 
     def _reduce_scatter(
-        self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, __: int, reducer: Any
+        self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, *__: object
     ) -> None:
         start, length = starts[self._rounds.rank], lengths[self._rounds.rank]
         total = None
         try:
             if not self.failed and size:
-                elements = self._types.get(reducer[0]) or self._type_summed_by(reducer[0], width)
+                if width != ctypes.sizeof(ctypes.c_double):
+                    raise NotImplementedError("this LightGBM's histograms are not of doubles")
                 in_place = memoryview((ctypes.c_char * size).from_address(source))
-                total = self._rounds.sum(numpy.frombuffer(in_place, elements))
+                total = self._rounds.sum(numpy.frombuffer(in_place, numpy.float64))
                 # LightGBM writes its proposal here next, and would send what it leaves of the histogram with it.
                 ctypes.memset(source, 0, min(size, self._proposal_bytes))
                 self._histogram_at = source
@@ -103,16 +104,6 @@ class Network:
     def _fail(self, error: BaseException) -> None:
         self.failed = True
         self._on_failure(error)
-
-    def _type_summed_by(self, reducer: int, width: int) -> Any:
-        """Only the function tells: quantized gradients and hessians are summed in pairs, as one integer."""
-        for elements in {2: ["i4"], 4: ["i8", "i4"], 8: ["f8", "i8"]}.get(width, ()):
-            terms, total = numpy.array([-1, 3], elements), numpy.array([2, 4], elements)
-            _REDUCER(reducer)(terms.ctypes.data, total.ctypes.data, width, total.nbytes)
-            if total.tolist() == [1, 7]:
-                self._types[reducer] = elements
-                return elements
-        raise NotImplementedError("this LightGBM reduces its histograms by something other than a sum")
 
 
 def _best_proposal(proposals: list[bytes]) -> bytes:

@@ -31,6 +31,7 @@ def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
         "deterministic": (True, "a rerun must repeat its first run"),
         "device_type": ("cpu", "only the CPU is deterministic"),
         "extra_trees": (False, "its random draws depend on histograms, which a rerun skips"),
+        "use_quantized_grad": (False, "LightGBM's data-parallel learner then crashes or trains a useless model"),
         "linear_tree": (False, "LightGBM would train each rank by itself"),
     }
     chosen = {}
@@ -50,6 +51,11 @@ def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
     # Left to itself, LightGBM times both ways of building histograms, and they round differently.
     chosen["force_col_wise"] = _text(chosen.get("force_row_wise")) != "true"
     return chosen
+
+
+def verbosity(params: Mapping[str, Any]) -> bytes:
+    """As LightGBM's C functions take parameters."""
+    return " ".join(f"{key}={params[key]}" for key in ("verbosity", "verbose") if key in params).encode()
 
 
 def shared_part(params: Mapping[str, Any]) -> bytes:

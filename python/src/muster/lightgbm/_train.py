@@ -102,7 +102,7 @@ def _train_on_own_thread(
 
     def run() -> None:
         try:
-            with network.installed():
+            with network.installed(_settings.verbosity(params)):
                 booster = lightgbm.train(params, train_set, iterations, **options)
             outcome.set_result(booster)
         except BaseException as error:
