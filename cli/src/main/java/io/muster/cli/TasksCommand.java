@@ -5,14 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.client.Muster;
 import io.muster.client.Task;
 import io.muster.client.Tasks;
-import io.muster.server.text.ValueText;
+import io.muster.server.text.CallText;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,12 +23,13 @@ import picocli.CommandLine.Parameters;
         description = {
             "Runs a program for each task that it can claim, until all are done. With no program, waits for that.",
             "The program finds its task's number in MUSTER_TASK, and prints its writes, one a line, as "
-                    + "TYPE NAME METHOD [ARG...]. They count once if it exits with 0, and otherwise not at all."
+                    + "TYPE NAME METHOD [ARG...]. Text with spaces goes in JSON's quotes. "
+                    + "They count once if it exits with 0, and otherwise not at all."
         },
         footerHeading = "%nExample:%n",
         footer = "  muster tasks squares --count 100 -- sh -c 'echo counter sum add $((MUSTER_TASK * MUSTER_TASK))'")
 final class TasksCommand implements Runnable {
-    private static final int NAMES = 3;
+    private static final int SHOWN_CHARS = 200;
 
     @Parameters(index = "0", paramLabel = "NAME", description = "The name of the set of tasks.")
     private String name = "";
@@ -112,14 +112,14 @@ final class TasksCommand implements Runnable {
         if (line.isBlank()) {
             return;
         }
-        List<String> words = List.of(line.strip().split("\\s+"));
-        if (words.size() < NAMES) {
-            throw CommandFailure.refused(InspectionOptions.columns(task + " printed '" + line
-                    + "', which is not TYPE NAME METHOD [ARG...]: send other output to stderr"));
+        CallText call;
+        try {
+            call = CallText.parse(line);
+        } catch (IllegalArgumentException e) {
+            String shown = line.length() > SHOWN_CHARS ? line.substring(0, SHOWN_CHARS) + "..." : line;
+            throw CommandFailure.refused(
+                    InspectionOptions.columns(task + " printed '" + shown + "': " + e.getMessage()));
         }
-        Object[] arguments = IntStream.range(0, words.size() - NAMES)
-                .mapToObj(i -> ValueText.parseArgument(words.get(0), words.get(2), i, words.get(NAMES + i)))
-                .toArray();
-        task.call(words.get(0), words.get(1), words.get(2), arguments);
+        task.call(call.type(), call.name(), call.method(), call.arguments().toArray());
     }
 }
