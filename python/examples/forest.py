@@ -69,6 +69,8 @@ def run_fleet(client: muster.Client, run: str, trees: int, workers: int, kills: 
             fleet.pop(random.randrange(workers)).kill()
             fleet.append(start())
             killed += 1
+    for worker in fleet:  # Or one that is late would find its namespace dropped.
+        worker.join()
     return killed
 
 

@@ -106,6 +106,13 @@ def test_a_task_outside_its_block_is_refused_and_stays_to_do(client, misuse):
     assert progress(client) == (0, 0)
 
 
+def test_a_task_whose_iterator_was_dropped_says_how_to_do_only_one(client):
+    task = next(iter(client.tasks("t", 3, lease=600)))
+    with pytest.raises(RuntimeError, match=r"iterator was dropped.*task\.leave"):
+        count_in_block(task)
+    assert progress(client) == (0, 0)
+
+
 def test_a_block_that_outlasts_its_loop_does_not_count(client):
     tasks = iter(client.tasks("t", 3, lease=600))
     with pytest.raises(RuntimeError, match="the loop ended before task 0"), next(tasks) as task:  # noqa: PT012

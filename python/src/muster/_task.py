@@ -57,7 +57,7 @@ class Task:
         self.index = index
         self._loop = loop
         self._pid = os.getpid()
-        self._state: Literal["new", "open", "finishing", "finished", "failing", "failed"] = "new"
+        self._state: Literal["new", "open", "finishing", "finished", "failing", "failed", "given back"] = "new"
         self._is_last = False
         self._writes: list[bytes] = []
 
@@ -122,7 +122,7 @@ class Task:
         state = self._state
         if state == "open" and self._pid == os.getpid():
             return
-        if state in ("new", "failing", "failed"):
+        if state in ("new", "failing", "failed", "given back"):
             raise RuntimeError(f"task {self.index} wrote to {name} outside its block. {FORM}")
         when = "in a forked child" if state == "open" else "after its body had ended"
         reason = f"task {self.index} wrote to {name} {when}, so the write was lost"

@@ -45,7 +45,7 @@ class Loop:
         """Returns None when all tasks are done, or the worker has left."""
         self._require_own_process()
         last = self._current
-        if last is not None and last._state not in ("finished", "failed"):
+        if last is not None and last._state not in ("finished", "failed", "given back"):
             raise RuntimeError(f"the next task was asked for before task {last.index} had ended. {FORM}")
         index = None if last is not None and last._is_last else (yield from self.worker.next_index())
         if index is None:
@@ -57,8 +57,13 @@ class Loop:
     def enter(self, task: Task) -> None:
         self._require_own_process()
         with self._lock:
+            if task._state == "given back":
+                raise RuntimeError(
+                    f"task {task.index} was given back, as its loop ended or its iterator was dropped. "
+                    f"To do only one task, call `task.leave()` in it. {FORM}"
+                )
             if task._state != "new":
-                raise RuntimeError(f"task {task.index} has been entered already, or its loop has ended. {FORM}")
+                raise RuntimeError(f"task {task.index} has been entered already, by `run` or by a block. {FORM}")
             task._state = "open"
 
     def end(self, task: Task, error: BaseException | None, goes_on: bool = False) -> Generator[Request[Any], Any, None]:
@@ -93,7 +98,7 @@ class Loop:
         self.worker.trail.give_back()
         with self._lock:
             if self._current is not None and self._current._state in ("new", "open"):
-                self._current._state = "failed"
+                self._current._state = "given back"
             release = self.worker.release()
         if release is not None:
             with suppress(MusterError, RuntimeError):  # The collector can run this in the middle of another call.
