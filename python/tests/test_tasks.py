@@ -164,6 +164,26 @@ def test_a_refused_write_fails_everybody_with_its_cause(client):
         client.tasks("t", 2).wait()
 
 
+def test_tasks_that_disagree_on_a_round_fail_it_for_a_driver_that_waits_only_for_the_total(client):
+    with ThreadPoolExecutor(1) as pool:
+        total = pool.submit(client.allreduce("sum", 2).total, 0)
+        with fails_with(DidNotHappenError, Status.ABORTED):
+            client.tasks("t", 2).run(
+                lambda task: task.allreduce("sum", 2).contribute(0, array("d", [1] * (task.index + 1)))
+            )
+        with pytest.raises(DidNotHappenError, match=r"ABORTED.*round 0 failed"):
+            total.result(timeout=60)
+
+
+def test_a_late_write_aborts_a_set_that_is_already_done(client):
+    kept = []
+    client.tasks("t", 1).run(kept.append)
+    with pytest.raises(RuntimeError, match="was lost"):
+        kept[0].counter("c").add()
+    with pytest.raises(DidNotHappenError, match=r"ABORTED.*task 0 wrote to c"):
+        client.tasks("t", 1).wait()
+
+
 def test_a_worker_that_starts_after_its_set_was_deleted_does_not_redo_it(client):
     def work():
         for task in client.tasks("t", 3):

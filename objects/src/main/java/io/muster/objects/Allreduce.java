@@ -134,9 +134,9 @@ final class Allreduce implements LiveObject {
         }
     }
 
-    /** A combined call that fails must change nothing. Its members then come one by one. */
+    /** A combined call that fails must change nothing. Its members then come one by one, unless they are tasks' writes. */
     private static boolean mayFailRound(Invocation call) {
-        return !call.method().equals(Combiner.METHOD) && !call.isBeforeVersion3();
+        return (!call.method().equals(Combiner.METHOD) || call.isStaged()) && !call.isBeforeVersion3();
     }
 
     private byte[] fail(OpenRound round, Contribution given, Context context) {

@@ -20,6 +20,11 @@ public interface Invocation extends Context {
         return isVersion1();
     }
 
+    /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */
+    default boolean isStaged() {
+        return false;
+    }
+
     /** Answers with a result as {@link Values#result} makes it. Calls given the same array share it. */
     void complete(byte[] result);
 

@@ -269,6 +269,11 @@ final class ObjectHost implements Invocation {
     }
 
     @Override
+    public boolean isStaged() {
+        return account.drawsOnReserved();
+    }
+
+    @Override
     public void grew(long bytes) {
         budget.spend(bytes);
     }

@@ -102,6 +102,10 @@ final class RoomAccount {
         prepaid += reservedBytes;
     }
 
+    boolean drawsOnReserved() {
+        return reserved > 0;
+    }
+
     /** Throws {@link Refusal} if there is no room even for the call's record. */
     void admit(Purpose purpose) {
         checked = purpose != Purpose.UNCHECKED;
@@ -159,7 +163,7 @@ final class RoomAccount {
     /** Ends a call that did not run. */
     void cancel() {
         checked = false;
-        prepaid = data = records = 0;
+        prepaid = reserved = data = records = 0;
         wasShort = wasPutOff = false;
     }
 

@@ -86,7 +86,7 @@ final class AttemptBatch {
                 staged.discard();
                 refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
             } else if (receipts.length == 0) {
-                desk.onEnded(port, members, false);
+                end(port, members, false);
             } else {
                 staged.apply(applied -> applied(port, applied));
             }
@@ -95,7 +95,7 @@ final class AttemptBatch {
 
     private void applied(DeskPort port, byte[] result) {
         if (SetAddress.isOk(result)) {
-            desk.onEnded(port, members, Arrays.equals(result, Results.of(true)));
+            end(port, members, Arrays.equals(result, Results.of(true)));
         } else {
             fail(port, result);
         }
@@ -107,10 +107,7 @@ final class AttemptBatch {
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
         others.forEach(member -> desk.expectAgain(member, barred.contains(member.task)));
         WorkerCall.answer(others, again);
-        desk.onEnded(
-                port,
-                members.stream().filter(member -> lost.contains(member.task)).toList(),
-                false);
+        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), false);
     }
 
     private static IntSet setOf(Object tasks) {
@@ -119,7 +116,12 @@ final class AttemptBatch {
 
     private void fail(DeskPort port, byte[] result) {
         WorkerCall.fail(members, result);
-        desk.onEnded(port, List.of(), false);
+        end(port, List.of(), false);
+    }
+
+    private void end(DeskPort port, List<WorkerCall> done, boolean allDone) {
+        piles.release();
+        desk.onEnded(port, done, allDone);
     }
 
     private void moveOn() {

@@ -13,6 +13,7 @@ import java.util.Map;
 final class Desk {
     private static final int MOST_MEMBERS = 8192;
     private static final int MOST_PILES = 16_384;
+    private static final int WORTH_SENDING_BYTES = 1 << 20;
 
     /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
     private static final long NANOS_PER_BYTE = 4;
@@ -124,7 +125,7 @@ final class Desk {
         return (!claims.expectsAttempts() && !batch.hasStrangers)
                 || batch.members.size() >= MOST_MEMBERS
                 || batch.piles.size() >= MOST_PILES
-                || node.isCrowded();
+                || (node.isCrowded() && batch.piles.bytes() >= WORTH_SENDING_BYTES);
     }
 
     /**

@@ -60,6 +60,11 @@ final class Piles {
         return bytes.get();
     }
 
+    /** Stops counting them against the node. Staged writes take room too, so a batch does this only when it ends. */
+    void release() {
+        nodeBytes.addAndGet(-bytes.getAndSet(0));
+    }
+
     int size() {
         return piles.size();
     }
@@ -67,10 +72,7 @@ final class Piles {
     /** Stages every piece at once. Nothing more may be added. */
     void stage(
             DeskPort port, SetAddress set, long batch, int part, long worker, Runnable stuck, Consumer<Staged> then) {
-        Receipts receipts = new Receipts(staged -> {
-            nodeBytes.addAndGet(-bytes.get());
-            then.accept(staged);
-        });
+        Receipts receipts = new Receipts(then);
         Map<Place, Pile> inOrder = new TreeMap<>(piles);
         piles.clear();
         long firstTurn = 0;

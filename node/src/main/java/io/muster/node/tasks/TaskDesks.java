@@ -40,7 +40,7 @@ public final class TaskDesks {
 
     private record Key(SetAddress set, int count) {}
 
-    /** Writes that have yet to be staged take about {@code maxBytes} at most. */
+    /** Writes that have yet to be applied take about {@code maxBytes} at most. */
     public TaskDesks(LongSupplier nanoClock, long maxBytes) {
         this.nanoClock = nanoClock;
         this.maxBytes = maxBytes;
@@ -115,6 +115,7 @@ public final class TaskDesks {
         List<WorkerCall> callers = List.of(caller);
         caller.port.atEndOfTurn(() ->
                 piles.stage(caller.port, set, batch, part, caller.worker, () -> WorkerCall.moveOn(callers), staged -> {
+                    piles.release();
                     byte[] failure = staged.failure();
                     if (failure == null) {
                         LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
