@@ -278,7 +278,7 @@ class JavaClientIT {
                 .mapToObj(i -> cluster.client()
                         .addresses(home.address())
                         .preferGivenAddresses()
-                        .clientName("worker-" + i)
+                        .clientName("party-" + i)
                         .connect())
                 .toList();
         List<CompletableFuture<Object>> totals = new ArrayList<>();

@@ -129,12 +129,12 @@ class UnrulyClientsIT {
 
     @Test
     void aCallThatThisHeapCouldNeverTakeIsRefusedOnAConnectionThatGoesOn() {
-        assertThatThrownBy(() -> bystander.value("model").set(new byte[60 << 20]))
+        assertThatThrownBy(() -> bystander.value("too-large").set(new byte[60 << 20]))
                 .isInstanceOfSatisfying(
                         DidNotHappenException.class,
                         refusal -> assertThat(refusal.status()).isEqualTo(Status.FULL))
                 .hasMessageContaining("heap");
-        assertThat(bystander.value("model").get()).isNull();
+        assertThat(bystander.value("too-large").get()).isNull();
     }
 
     @Test
