@@ -60,7 +60,8 @@ final class KnownCalls {
     /** The waiter that the call has become, if it is parked and can be withdrawn. */
     @Nullable
     Waiter waiterOf(@Nullable Client client, Envelope envelope) {
-        boolean parked = !Withdrawals.isArrival(envelope.call())
+        // An arrival may count for good, so its withdrawal only joins the wait.
+        boolean parked = !Arrivals.include(envelope.call())
                 && findRecord(client, envelope) != null
                 && record.form == CallRecord.PARKED
                 && record.fingerprint == envelope.fingerprint();

@@ -33,15 +33,6 @@ record Withdrawals(Namespaces namespaces, ObjectHost host) {
         return RangeMethods.handles(call) && call.method().toString().equals(LAPSE);
     }
 
-    /** An arrival may count for good, so its withdrawal only joins the wait. */
-    static boolean isArrival(CallView call) {
-        String method = call.type() + " " + call.method();
-        return switch (method) {
-            case "barrier await", "allreduce reduce", "allreduce allgather", "allreduce broadcast" -> true;
-            default -> false;
-        };
-    }
-
     /** A deployed type may be running its call just now, so that goes on waiting. */
     void withdraw(Namespace space, Waiter waiter, Replies replies) {
         if (!(waiter.waits.object.live instanceof OwnObject)) {

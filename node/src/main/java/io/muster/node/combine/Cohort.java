@@ -25,6 +25,7 @@ public final class Cohort implements Window {
     private static final int LAST_PARTS = 32;
 
     private final AtomicInteger away = new AtomicInteger();
+    private final int parties;
     private final long previousReleaseAt;
     private volatile boolean released;
     private volatile int size;
@@ -36,7 +37,8 @@ public final class Cohort implements Window {
 
     private volatile int misses;
 
-    Cohort(long previousReleaseAt) {
+    Cohort(int parties, long previousReleaseAt) {
+        this.parties = parties;
         this.previousReleaseAt = previousReleaseAt;
         dueThrough = previousReleaseAt - 1;
     }
@@ -72,6 +74,11 @@ public final class Cohort implements Window {
             return true;
         }
         return released && left == 0;
+    }
+
+    /** For a total that is being sent. */
+    FleetShare share() {
+        return away.get() == 0 && parties > 0 ? new FleetShare(releasedAt, size, parties) : FleetShare.NONE;
     }
 
     /** False once it has been given up on too often. */

@@ -63,6 +63,10 @@ public final class OpenCall {
         resent = true;
     }
 
+    public FleetShare share() {
+        return target.route instanceof Cohort cohort ? cohort.share() : FleetShare.NONE;
+    }
+
     public int slot() {
         return slot;
     }

@@ -10,10 +10,10 @@ import io.muster.protocol.MalformedException;
 import io.muster.state.CombinedMembers;
 import io.muster.state.Envelope;
 import io.muster.state.Slots;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 
 /** Adds up the combined calls of several nodes, at a junction or a primary. Owned by the node thread. */
@@ -22,7 +22,11 @@ public final class Recombiner {
     private static final double LONGEST_WAIT = 0.25;
 
     private final Map<Target, OpenCall> open = new HashMap<>();
-    private final Deque<OpenCall> opened = new ArrayDeque<>();
+    private final SequencedSet<OpenCall> opened = new LinkedHashSet<>();
+
+    /** Those to which no more is expected, which go first. */
+    private final SequencedSet<OpenCall> finished = new LinkedHashSet<>();
+
     private final Envelopes calls = new Envelopes();
     private final Envelopes members = new Envelopes();
     private final Envelope firstMember = new Envelope();
@@ -48,9 +52,17 @@ public final class Recombiner {
 
     /** Takes a run of combined calls, whose bytes must not change. Only calls with one route are added up. Returns how many were added to another. */
     public int add(long route, byte[] bytes, int offset, int length) {
+        return add(route, bytes, offset, length, false);
+    }
+
+    boolean hasFinished() {
+        return !finished.isEmpty();
+    }
+
+    int add(long route, byte[] bytes, int offset, int length, boolean last) {
         int added = 0;
         for (calls.wrap(bytes, offset, length); calls.next(); ) {
-            added += add(route, CombinedView.read(calls.body())) ? 1 : 0;
+            added += add(route, CombinedView.read(calls.body()), last) ? 1 : 0;
         }
         calls.release();
         members.release();
@@ -65,7 +77,8 @@ public final class Recombiner {
 
     /** Writes the oldest call's envelope, and returns its route. One that is too large is dropped, and its parts come again apart. */
     public long takeNext(ByteWriter out) {
-        OpenCall oldest = opened.removeFirst();
+        OpenCall oldest = finished.isEmpty() ? opened.getFirst() : finished.removeFirst();
+        opened.remove(oldest);
         open.remove(oldest.target, oldest);
         out.makeRoom(oldest.bytes());
         int begun = Envelopes.beginCombined(out);
@@ -77,7 +90,7 @@ public final class Recombiner {
         return (Long) oldest.target.route;
     }
 
-    private boolean add(long route, CombinedView combined) {
+    private boolean add(long route, CombinedView combined, boolean last) {
         ByteReader run = combined.members();
         if (!members.wrap(run).next()) {
             throw new MalformedException("a combined call has no members");
@@ -87,20 +100,23 @@ public final class Recombiner {
         if (combiner == null) {
             throw new MalformedException("calls of '" + call.type() + "' cannot be combined");
         }
-        ByteReader total = combined.total();
-        Partial partial = combiner.read(total.array(), total.position(), total.remaining());
+        ByteReader sum = combined.total();
+        Partial partial = combiner.read(sum.array(), sum.position(), sum.remaining());
         Target target = new Target(call, partial, route);
         long now = nanoClock.getAsLong();
         window.observeRoundTrip(combined.roundTripMicros() * 1000L);
         window.callsMet(now);
-        OpenCall found = open.get(target);
-        if (found != null && found.absorb(partial, combined, CombinedMembers.MAX)) {
-            return true;
+        OpenCall total = open.get(target);
+        boolean absorbed = total != null && total.absorb(partial, combined, CombinedMembers.MAX);
+        if (total == null || !absorbed) {
+            total = new OpenCall(target, Slots.of(call), partial, window, true, now);
+            total.addParts(combined);
+            open.put(target, total);
+            opened.add(total);
         }
-        OpenCall made = new OpenCall(target, Slots.of(call), partial, window, true, now);
-        made.addParts(combined);
-        open.put(target, made);
-        opened.add(made);
-        return false;
+        if (last) {
+            finished.add(total);
+        }
+        return absorbed;
     }
 }

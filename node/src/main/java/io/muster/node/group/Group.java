@@ -186,7 +186,7 @@ public final class Group {
             tellLeadership(from);
         } else {
             notices.subscribe(from);
-            primary.accept(calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
         }
     }
 

@@ -2,7 +2,7 @@ package io.muster.node.group;
 
 import io.muster.node.PathEvent;
 import io.muster.node.combine.CombinedView;
-import io.muster.node.combine.Recombiner;
+import io.muster.node.combine.PrimaryCombiner;
 import io.muster.node.link.NodeClock;
 import io.muster.node.relay.Envelopes;
 import io.muster.node.relay.OwnCall;
@@ -54,8 +54,7 @@ final class Primary {
     private final Batch gathered = new Batch();
     private final BulkCalls bulk = new BulkCalls();
 
-    /** Combined calls go on being added up for as long as the log is busy, and no longer. */
-    private final Recombiner totals;
+    private final PrimaryCombiner totals;
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
@@ -68,6 +67,7 @@ final class Primary {
     private long readBytes;
 
     private long lastProposalAt;
+    private long lastTotalsIndex;
     private long nextAuditAt;
     private long auditedIndex;
     private long nextLeaseCheckAt;
@@ -78,7 +78,7 @@ final class Primary {
         this.services = services;
         this.group = group;
         this.leader = leader;
-        totals = new Recombiner(services.clock()::nanos, Long.MAX_VALUE);
+        totals = new PrimaryCombiner(services.clock()::nanos);
         lastProposalAt = services.clock().now();
         nextAuditAt = lastProposalAt
                 + services.random().nextLong(services.settings().auditMillis())
@@ -95,7 +95,7 @@ final class Primary {
     }
 
     /** The bytes of reads are kept, and must not change. */
-    void accept(Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+    void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
         boolean busy = isOverloaded(length);
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
@@ -104,7 +104,7 @@ final class Primary {
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
             held.add(bytes, offset, length);
         } else if (kind == Envelopes.Kind.COMBINED && !busy) {
-            services.counters().add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, totals.add(0, bytes, offset, length));
+            services.counters().add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, totals.add(from, bytes, offset, length));
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
             retries.add(new BulkCalls.Run(bytes, offset, length));
             readBytes += length;
@@ -263,14 +263,18 @@ final class Primary {
 
     /** Each run becomes an entry, which is applied in one go. */
     private void gatherTotals() {
+        boolean idle = !totals.hasFinished() && lastTotalsIndex <= group.replica.commit();
         long wanted = Math.max(LEAST_TOTALS_BYTES, totals.bytes() / TOTALS_PARTS);
-        for (long taken = 0; taken < wanted && !totals.isEmpty(); ) {
+        for (boolean more = true; more && wanted > 0; ) {
             ByteWriter run = new ByteWriter();
-            while (run.size() < Batch.ENTRY_BYTES && !totals.isEmpty()) {
-                totals.takeNext(run);
+            while (more && run.size() < Batch.ENTRY_BYTES) {
+                more = totals.takeNext(run, idle);
             }
-            held.add(run.array(), 0, run.size());
-            taken += run.size();
+            if (!run.isEmpty()) {
+                held.add(run.array(), 0, run.size());
+                lastTotalsIndex = group.replica.log().lastIndex() + 1;
+            }
+            wanted -= run.size();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.CombinedView;
+import io.muster.node.combine.FleetShare;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.LittleEndian;
@@ -116,7 +117,17 @@ public final class Envelopes {
 
     /** A {@link CombinedView} follows. Pass the result to {@link #end(ByteWriter, int)}. */
     public static int beginCombined(ByteWriter out) {
-        return out.i32(0).i32(COMBINED).i64(0).i64(0).size() - HEADER_BYTES;
+        return beginCombined(out, FleetShare.NONE);
+    }
+
+    /** The share takes the place of a tag and a fingerprint. */
+    static int beginCombined(ByteWriter out, FleetShare share) {
+        return out.i32(0)
+                        .i32(COMBINED)
+                        .i64(share.cohort())
+                        .i64(share.packCounts())
+                        .size()
+                - HEADER_BYTES;
     }
 
     /** Sets the length of the envelope that was begun there. */
@@ -172,7 +183,9 @@ public final class Envelopes {
         return tag;
     }
 
-    public int start() {
+    long fingerprint() { return fingerprint; }
+
+public int start() {
         return start;
     }
 
@@ -190,6 +203,11 @@ public final class Envelopes {
 
     public boolean isCombined() {
         return origin == COMBINED;
+    }
+
+    /** Only for a combined call. */
+    public FleetShare share() {
+        return FleetShare.unpack(tag, fingerprint);
     }
 
     /** What a fold or a combined call holds. */

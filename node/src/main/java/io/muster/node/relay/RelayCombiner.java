@@ -95,7 +95,7 @@ final class RelayCombiner {
         relay.pending.tag(call, false);
         combined.sendFrom(relay.origin, call.tag);
         ByteWriter out = new ByteWriter(bytes);
-        int begun = Envelopes.beginCombined(out);
+        int begun = Envelopes.beginCombined(out, combined.share());
         combined.take(out);
         Envelopes.end(out, begun);
         call.becomeCombined(combined, out);

@@ -132,8 +132,5 @@ class CohortStoriesTest extends CombiningStory {
         rounds.forEach(round -> assertThat(valueOf(round)).containsOnly(merges));
     }
 
-    private <T> T valueOf(CompletableFuture<T> future) {
-        within(5000 * MILLISECOND, future::isDone);
-        return future.resultNow();
-    }
+
 }

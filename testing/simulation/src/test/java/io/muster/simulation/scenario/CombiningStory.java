@@ -1,4 +1,5 @@
 package io.muster.simulation.scenario;
+import java.util.concurrent.CompletableFuture;
 
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,7 +56,12 @@ abstract class CombiningStory extends Story {
         assertThat(answers.stream().map(this::resultOf)).allMatch(result -> result.isOk());
     }
 
-    /** By the nodes that are running. */
+    <T> T valueOf(CompletableFuture<T> future) {
+ within(5000 * MILLISECOND, future::isDone);
+ return future.resultNow();
+}
+
+/** By the nodes that are running. */
     long counted(PathEvent event) {
         return cluster.machines().stream()
                 .map(Machine::running)
