@@ -63,6 +63,8 @@ the links and the shared log. So a primary now logs a long call in pieces of 1 M
 [off the node thread](slow-entries.md). A snapshot that falls between pieces holds them in its header; putting it off until a gap could starve it.
 Stored values are saved in pieces too.
 
-The cost is heap: a call still needs eleven times its size free, so 512 MiB is too small for 50 MB. Such a node reads the start of the frame, drops
-the rest and answers `FULL`. A call or result of 2 MiB or more is copied for its link by the bulk thread, so the node thread is left with one
+The cost is heap, and 512 MiB is too small for 50 MB. Such a node reads the start of the frame, drops the rest and answers `FULL`. The old rule of
+eleven times the call, checked by the home node alone, was not enough: nine such calls at once killed a node of 600 MiB, and one of 256 MiB among
+larger ones. Pieces now count against a node's room, and a primary logs a call of over 16 MiB only if every replica offers four times its size. Putting
+the call off for ever left callers with no answer, so after 3 s the primary logs its first bytes with no room, which records an ordinary refusal. A call or result of 2 MiB or more is copied for its link by the bulk thread, so the node thread is left with one
 copy, to put a result together.

@@ -37,6 +37,9 @@ public record NodeSettings(
     /** How often a node may hold a large call at once: as it arrives from a client and two peers, is logged and is passed on. */
     private static final int COPIES_OF_A_CALL = 11;
 
+    /** Each replica holds such a call's pieces, the whole call, its checked value and what is stored of that. */
+    public static final int ROOM_PER_LONG_CALL = 4;
+
     private static final long ALWAYS_TAKEN_BYTES = 2 << 20;
 
     public static NodeSettings defaults(long memoryBytes) {
@@ -65,9 +68,11 @@ public record NodeSettings(
         return (int) payload + Limits.MAX_FRAME_BYTES - Limits.MAX_PAYLOAD_BYTES;
     }
 
-    /** From a heap of about 1.4 GiB up, this is never below the limit on a call. */
+    /** A call that is more than modest must also find {@link #ROOM_PER_LONG_CALL} in what its groups are offered. */
     public long largestCallBeside(long heldBytes) {
-        return Math.max(ALWAYS_TAKEN_BYTES, (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL);
+        long passing = (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
+        long offered = (stateBytes - heldBytes) * 3 / 4 / ROOM_PER_LONG_CALL;
+        return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
     }
 
     /** For the totals of calls that wait to be combined on their home node. A round needs one for each key. */

@@ -32,9 +32,13 @@ class PositionalClientTest {
                 client.addRecord(record);
             }
 
-            assertThat(LongStream.of(numbers)).allMatch(number -> client.findRecord(number, record) && record.fingerprint == ~number);
+            assertThat(LongStream.of(numbers))
+                    .allMatch(number -> client.findRecord(number, record) && record.fingerprint == ~number);
             long[] cells = client.copyRecords();
-            assertThat(IntStream.range(0, client.recordCount()).mapToLong(i -> cells[i * CallRecord.CELLS]).sorted().toArray())
+            assertThat(IntStream.range(0, client.recordCount())
+                            .mapToLong(i -> cells[i * CallRecord.CELLS])
+                            .sorted()
+                            .toArray())
                     .isEqualTo(LongStream.of(numbers).sorted().toArray());
 
             client.takeFloor(floor);

@@ -51,6 +51,7 @@ public final class Group {
 
     private final Services services;
     private final Groups groups;
+    private final LongCalls longCalls;
     private final SplitEntries splits;
 
     private @Nullable LazyState state;
@@ -73,6 +74,7 @@ public final class Group {
             boolean durable) {
         this.services = services;
         this.groups = groups;
+        longCalls = new LongCalls(services);
         this.id = id;
         this.state = state == null ? null : groups.hold(state);
         appliedIndex = savedIndex = log.base().index();
@@ -186,7 +188,9 @@ public final class Group {
             tellLeadership(from);
         } else {
             notices.subscribe(from);
-            primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            if (longCalls.admit(calls, primary)) {
+                primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            }
         }
     }
 

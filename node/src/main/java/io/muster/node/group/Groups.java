@@ -185,12 +185,14 @@ public final class Groups {
         long stateBytes = snapshots.expectedBytes();
         long largestSnapshot = 0;
         long unsavedBytes = 0;
+        long pieceBytes = 0;
         for (Group group : all()) {
             group.tick();
             trust.noteRangeOf(group);
             activate(group);
             LazyState.Size size = group.size();
             stateBytes += size.bytes();
+            pieceBytes += group.pieces.bytes();
             group.offer.observe(size.charges(), now);
             offers.add(group.offer);
             long snapshotBytes = services.store().snapshotBytes(group.id);
@@ -199,7 +201,7 @@ public final class Groups {
         }
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
         services.condition().update(now, stateBytes, unsavedBytes + largestSnapshot);
-        services.memory().divide(stateBytes, services.condition().isDiskLow(), offers, now);
+        services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
         throttle.review(all(), now);
         KeptLogs.trim(all(), services);
         snapshots.tick();

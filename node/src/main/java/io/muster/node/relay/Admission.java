@@ -111,10 +111,8 @@ final class Admission {
 
     /** A retry may have run already, so only its group can tell an unnamed client that it did not. */
     private static byte[] refusalForSize(CallView call, int bytes) {
-        Status status =
-                call.kind() != CallHeader.GENERATED ? Status.NO_ROOM : call.isRetry() ? Status.NOT_SENT : Status.FULL;
-        return status.result("a node's heap is too short of room for a call of " + bytes + " bytes, which needs "
-                + "eleven times that free");
+        Status status = call.kind() != CallHeader.GENERATED || call.isRetry() ? Status.NO_ROOM : Status.FULL;
+        return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
     }
 
     /** Of the system's calls, a run has only those by which a client finds its namespace. They record nothing. */

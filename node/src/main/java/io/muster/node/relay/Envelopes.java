@@ -183,9 +183,11 @@ public final class Envelopes {
         return tag;
     }
 
-    long fingerprint() { return fingerprint; }
+    long fingerprint() {
+        return fingerprint;
+    }
 
-public int start() {
+    public int start() {
         return start;
     }
 

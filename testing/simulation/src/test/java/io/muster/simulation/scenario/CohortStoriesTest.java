@@ -131,6 +131,4 @@ class CohortStoriesTest extends CombiningStory {
     private void assertAllRead(List<CompletableFuture<long[]>> rounds, long merges) {
         rounds.forEach(round -> assertThat(valueOf(round)).containsOnly(merges));
     }
-
-
 }

@@ -1,5 +1,4 @@
 package io.muster.simulation.scenario;
-import java.util.concurrent.CompletableFuture;
 
 import static io.muster.simulation.kernel.Time.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.muster.simulation.model.Request;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -57,11 +57,11 @@ abstract class CombiningStory extends Story {
     }
 
     <T> T valueOf(CompletableFuture<T> future) {
- within(5000 * MILLISECOND, future::isDone);
- return future.resultNow();
-}
+        within(5000 * MILLISECOND, future::isDone);
+        return future.resultNow();
+    }
 
-/** By the nodes that are running. */
+    /** By the nodes that are running. */
     long counted(PathEvent event) {
         return cluster.machines().stream()
                 .map(Machine::running)

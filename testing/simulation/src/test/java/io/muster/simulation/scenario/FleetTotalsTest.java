@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Each node has one worker, whose total is large. Every story begins when the fleet has made a few rounds. */
 class FleetTotalsTest extends CombiningStory {
     private static final long ONE = 1L << 40;
-    private static final long[] VECTOR = LongStream.generate(() -> ONE).limit(4096).toArray();
+    private static final long[] VECTOR =
+            LongStream.generate(() -> ONE).limit(4096).toArray();
     private static final long COMPUTING = 200 * MILLISECOND;
 
     private final List<Muster> workers = Stream.of(a, b, c).map(this::workerOn).toList();
@@ -58,7 +59,8 @@ class FleetTotalsTest extends CombiningStory {
 
     private Muster workerOn(Machine home) {
         Muster.Builder builder = cluster.builder().addresses(home.address()).preferGivenAddresses();
-        return cluster.connect("worker", builder.clientName("worker-" + home.id()), null).muster();
+        return cluster.connect("worker", builder.clientName("worker-" + home.id()), null)
+                .muster();
     }
 
     private List<CompletableFuture<long[]>> beginApart(List<Muster> some) {
