@@ -5,12 +5,17 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
  * Counts, at a primary, how much of a fleet has sent its totals for this round. Nobody is released before the last node's
- * are logged, and the others' go into the log with those for nothing. A group that not every node reached in the round
- * before does not wait.
+ * are logged, and the others' go into the log with those for nothing. In a large cluster most groups hear from only some
+ * nodes, so the count cannot end their wait, and a lull does.
  */
 final class Turnout {
     /** The missing nodes are given up on after this part of a round. */
     private static final int PATIENCE_PARTS = 4;
+
+    private static final int LULL_PARTS = 16;
+
+    /** Well before a relay would take its total for lost. */
+    private static final long MOST_HELD_NANOS = 2_000_000_000;
 
     private static final long MOST_PATIENCE_NANOS = 250_000_000;
 
@@ -19,32 +24,41 @@ final class Turnout {
     private int lastNode;
     private long workers;
     private long beganAt;
+    private long heardAt;
+    private long lastRoundNanos;
     private long patienceNanos;
 
     void count(int node, FleetShare share, long now) {
         boolean heard = cohortsByNode.containsKey(node);
-        if (heard && cohortsByNode.get(node) == share.cohort()) {
-            return;
+        if (!heard || cohortsByNode.get(node) != share.cohort()) {
+            boolean afterPause = now - heardAt > lastRoundNanos / 2 && lastRoundNanos > 0;
+            if (heard || workers >= parties || share.parties() != parties || afterPause) {
+                beginRound(share.parties(), now);
+            }
+            cohortsByNode.put(node, share.cohort());
+            workers += share.workers();
+            lastNode = node;
         }
-        if (heard || workers >= parties || share.parties() != parties) {
-            boolean wasWhole = workers == parties && share.parties() == parties;
-            patienceNanos = wasWhole ? Math.min((now - beganAt) / PATIENCE_PARTS, MOST_PATIENCE_NANOS) : 0;
-            beganAt = now;
-            parties = share.parties();
-            workers = 0;
-            cohortsByNode.clear();
-        }
-        cohortsByNode.put(node, share.cohort());
-        workers += share.workers();
-        lastNode = node;
+        heardAt = now;
     }
 
     /** Whether another node's part is likely to follow this one's. */
     boolean expectsMoreAfter(int node, long now) {
-        return now - beganAt < patienceNanos && (workers < parties || node != lastNode);
+        return patienceNanos > 0 && (workers < parties ? awaitsNodes(now) : node != lastNode);
     }
 
     boolean awaitsNodes(long now) {
-        return workers < parties && now - beganAt < patienceNanos;
+        return workers < parties && now - heardAt < patienceNanos && now - beganAt < MOST_HELD_NANOS;
+    }
+
+    private void beginRound(int newParties, long now) {
+        boolean sameFleet = newParties == parties;
+        lastRoundNanos = sameFleet ? now - beganAt : 0;
+        int parts = workers == parties ? PATIENCE_PARTS : LULL_PARTS;
+        patienceNanos = cohortsByNode.size() > 1 ? Math.min(lastRoundNanos / parts, MOST_PATIENCE_NANOS) : 0;
+        beganAt = now;
+        parties = newParties;
+        workers = 0;
+        cohortsByNode.clear();
     }
 }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** A square of three by three, whose primary has too much under way to take the last row's totals. */
 class OverloadedTreeTest extends CombiningStory {
     private static final int QUEUED_BYTES = 64 << 10;
+    private static final int FILLER_BYTES = 4 << 10;
 
     private final Machine junction = cluster.machineOf(6);
     private final List<SimulatedClient> workers =
@@ -39,8 +40,14 @@ class OverloadedTreeTest extends CombiningStory {
     void totalsThatWerePutOffAreAddedUpAgain() {
         Cut uncommitted =
                 network.hold(packet -> oneWay(a, b).or(oneWay(a, c)).test(packet) && packet.lane() != Lane.CONTROL);
-        Vector large = Vector.of(new SplittableRandom(1).longs(QUEUED_BYTES / 4).toArray());
-        clientOnlyOf(a).call(Request.of("map", TOTAL.name(), "put", "large", large));
+        // Many short calls, since small totals may pass one long one, and from several nodes, since a relay lets in
+        // only so much.
+        Vector filler = Vector.of(
+                new SplittableRandom(1).longs(FILLER_BYTES / Long.BYTES).toArray());
+        for (int key = 0; key < 2 * QUEUED_BYTES / FILLER_BYTES; key++) {
+            clientOnlyOf(List.of(a, b, c).get(key % 3))
+                    .call(Request.of("map", TOTAL.name(), "put", "filler " + key, filler));
+        }
         world.runFor(20 * MILLISECOND);
         List<Answer> merges = callAll(workers, MERGE);
         within(100 * MILLISECOND, () -> counted(COMBINED_CALLS_RESENT) > 0);
