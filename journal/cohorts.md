@@ -1,0 +1,100 @@
+# Cohorts: what a round should cost a group
+
+This follows [combining](combining.md). All figures are from three nodes of 4 cores and 6,000 workers, with the claim in a trip of
+its own, unless they say otherwise.
+
+## The problem
+
+A round of 4 KiB took 58 to 63 ms against 19 for the unreplicated server, and one of 32 KiB 157 against 48. Every replica logged and
+applied 30,000 headers. Totals ended by time, so slow rounds logged seven times the totals that they needed.
+
+## How we measured
+
+Equal runs on the quiet machine differed by a quarter, which hides every gain below. So each option was switched on and off
+within one run, every half second or second, on all the nodes at once, and rounds were sorted by the option that they ran under. Marks
+on the monotonic clock gave each round's timeline. Two such halves agree within 3%.
+
+## The roofline
+
+| For one round, in ms | 4 KiB of longs | 4 KiB of doubles | 32 KiB of doubles |
+|---|---|---|---|
+| The unreplicated server, on 12 cores | 19 | 23 | 48 |
+| Chains, fingerprints and additions, on 12 cores | 5 | 6 | 16 |
+| Release, read and first replies | 2 | 2 | 3 |
+| The last totals: three logs on one disk, at the 1 GB/s that we saw | 1 | 5 | 38 |
+| The last arrivals | 2 | 2 | 2 |
+| **Sum, if groups cost nothing** | **29** | **38** | **107** |
+| Target | 30 | 35 | 127 |
+
+So the two small targets need groups, logs and links to be free, and the large one leaves them 20 ms.
+
+## What was built
+
+**Like calls share their operation.** In a run of calls, one that has the operation of the call before is only a header and a tag:
+about 34 bytes, where it was 70. It is an encoding, so groups still find repeats by worker and call, and limits and withdrawals stay each worker's
+own. None of the counter-examples to cohorts applies, since no record belongs to a cohort.
+
+**Counts end a total.** The workers that one node released together are a cohort. A total stays open until all of them are back, but only
+if its callers have said that they will wait anyway: the call is an arrival, or has one behind it in its chain. So a merge that
+somebody waits for is never held, and the timed window remains only for such merges. The fallback is a lull of a sixteenth of a round, halved at each miss.
+A round has 765 totals, where 735 is the least. If the workers come slowly, the totals go ahead when a thirty-second are still away.
+
+**A primary has no timer.** It adds totals up while its log is busy. For totals of 16 KiB or more it also counts the workers that the
+nodes speak for, and waits until those are the barrier's parties.
+
+**A named client's records are a hash table,** where they were sorted pages with a search and an insertion for each call.
+
+| Change, by itself | Without | With |
+|---|---|---|
+| Holding by count, 4 KiB of longs | 59.3 ms, 2,043 totals, 316 entries | 56.9 ms, 768 totals, 185 entries |
+| The primary's count, 32 KiB (three runs) | 253, 167, 169 ms; 640-740 entries | 220, 148, 149 ms; 390-410 entries |
+| The same at 4 KiB of doubles | 71.7 ms | 70.7 ms, so small totals do not wait |
+| Hashing before the loads in `Prefetcher`, in a harness with cold caches | 36 ms of a replica's CPU a round | 27 |
+| Fetching sixteen replies' calls together | 66.6 ms | 64.8 ms |
+
+## What was not built: members' numbers and bitmaps
+
+The plan was one bit for each worker. Before building it we measured the most that it could give: in every other twenty rounds the groups
+skipped identity altogether, with no client, no check and no record.
+
+| | With identity | With none |
+|---|---|---|
+| 4 KiB of longs, three relays | 62.3 ms | 58.3 |
+| The same, four relays | 54.8 | 46.0 |
+| 32 KiB of doubles, on a busy host | 239 | 256 |
+
+That is 4 to 9 ms, and reaches no target. Bitmaps would get only part of it. They help the three like calls and not the merges, whose
+positions and fingerprints differ. They need the workers' floors to be equal, which fails once workers make different numbers of
+changes. And they need a second store of records, whose shared results must be counted alike on a replica that was restored from a snapshot, or
+replicas would differ on whether a call has room. A call still costs a replica about 0.9 µs, half of it in cache misses.
+
+## What gave nothing
+
+Each by itself, against 56.9 ms at 4 KiB of longs.
+
+| Option | ms |
+|---|---|
+| No nap for a busy relay | 59.3 |
+| Totals sent ahead when a fifth are away, in a burst | 56.5 |
+| A relay holds claims back while it has replies to write | 57.5 |
+| Replies strictly in order | 58.9 |
+| 256 writes a turn, for 64 | 59.0 |
+| Relays niced, and backups and the compiler at idle priority (other runs) | 74-80 against 66 |
+| Four relays on four cores (other runs) | 54-58 against 57-59, but `mix`'s p99 23 against 12 |
+| Less inlining (other runs) | the compiler's share halves, and the round does not move |
+
+Our wrong guess was that the serial steps set the pace. The cores do: between the first reply and the last merge, the twelve are nine tenths busy.
+
+## Where a round goes now
+
+**4 KiB of longs, 55 ms.** Replies begin at 2 ms, and the nodes have their last merges at 37 to 45. The relays take 308 ms of CPU, of which
+the kernel has two thirds; the node threads 66, the logs 33 and the backups 33. The node that leads the counter finishes last. The last totals and
+arrivals take 9 ms, mostly in recording members.
+
+**32 KiB, 148 ms.** The last merges come at 108, and the disk then needs 38 ms for 13 MB in each log.
+
+## Next
+
+1. Keep a named client's floor, name and records in one array, found through a dense index. That halves the misses for every call, ragged or not.
+2. Write the third copy of a large total after the commit. On one disk that is a third of the wait; on separate disks it gains nothing.
+3. Send a large shared result with `sendfile`, which spares a copy for each of 6,000 readers.
