@@ -133,6 +133,8 @@ grace, since the worker with two gets to its second before the idle one may. So 
   read its caller's bytecode, and worked only if it was made in the expression of the `for` that drives it. 25 forms of loop were tried on Python 3.9, 3.11, 3.12 and 3.14.
   It still finished tasks early under `pool.map` and refused `tqdm.auto`, so it was replaced by `run` and `with task:` (e590659).
 - A commit that claimed nothing had the usual deadline of 30 s, so a worker that was frozen for longer in mid-commit failed on waking. It is now a wait.
+- A slow worker with a batch of 50 tasks of 0.5 s went on for 21 s after another had ended the set, since a lost attempt was answered like a won one.
+  A loser now claims again, which already gives a worker what it still holds. So winners pay nothing, and the set needs no new call.
 - Deleting a set freed its name, so a late worker did it all again. Keeping it as done would silently skip the tasks of somebody who meant
   to use the name again. Nothing tells those two apart, so both get an error.
 - The JDK closes a child's output when the child exits, so `muster tasks` got a varying part of what its background children printed. The output now goes through `cat`.

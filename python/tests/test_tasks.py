@@ -228,3 +228,17 @@ def test_the_example_forest_is_right_though_its_workers_are_killed(run):
     assert result["identical"]
     assert result["workers_killed"] > 0
     assert result["out_of_bag_accuracy"] > 0.93
+
+
+@pytest.mark.parametrize(("done_by_another", "left"), [(6, []), (4, [4, 5])])
+def test_a_worker_skips_the_tasks_of_its_batch_that_others_have_done(client, done_by_another, left):
+    tasks = client.tasks("t", 6, lease=600, batch=6)
+    begun = []
+
+    def body(task):
+        for index in range(0 if begun else done_by_another):
+            client.object("tasks", "t").call("finish", 6, 1, index, [])
+        begun.append(task.index)
+
+    tasks.run(body)
+    assert begun == [0, *left]

@@ -58,11 +58,13 @@ class Worker:
         self._held: tuple[int, ...] = ()
         #: The one that is ending, which is renewed meanwhile.
         self._ending: tuple[int, ...] = ()
+        #: Whether another attempt had won its last task. A claim then says which of its others are still to do.
+        self._beaten = False
         self._grants = self._ended_grant = 0
 
     def next_index(self) -> Generator[Request[Any], Any, int | None]:
         """Returns the first task that it holds, after claiming if need be, or None if all are done."""
-        while not (self.all_done or self._held):
+        while not self.all_done and (self._beaten or not self._held):
             self._take((yield self._wait("claim", *self._claim())))
         return None if self.all_done else self._held[0]
 
@@ -86,6 +88,7 @@ class Worker:
             raise
         finally:
             self._ending = ()
+        self._beaten = result is True
         if claims or result is None:
             self._take(result)
 
@@ -122,6 +125,8 @@ class Worker:
         return *limits, self._proven, self.trail.hint(terms.batch), *self.final_read
 
     def _take(self, grant: Any) -> None:
+        self._beaten = False
+        self._held = ()
         if grant is None or isinstance(grant, list):
             self.final_value = grant
             self.all_done = True

@@ -61,6 +61,10 @@ final class HeldTasks {
         first = Math.min(first + 1, tasks.length);
     }
 
+    synchronized void dropAll() {
+        first = tasks.length;
+    }
+
     /** Gives them all back. With an error, the attempt at the first counts as failed. */
     CompletableFuture<?> release(@Nullable String error) {
         Request<Object> release;

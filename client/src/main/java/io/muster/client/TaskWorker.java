@@ -271,6 +271,9 @@ final class TaskWorker {
             if (claims || result == null) {
                 return claimed(result);
             }
+            if (Boolean.TRUE.equals(result) && !task.isLast()) {
+                held.dropAll(); // It was beaten. A claim gives it those of its tasks that are still to do.
+            }
             return task.isLast() ? completedFuture(null) : begin();
         });
     }

@@ -61,6 +61,21 @@ class TasksTest {
     }
 
     @Test
+    void aWorkerThatWasBeatenAsksWhatIsLeftOfItsBatch() {
+        List<Integer> begun = new ArrayList<>();
+        CompletableFuture<Void> run =
+                ada.tasks("t", 4).inBatchesOf(4).runAsync(task -> completedFuture(begun.add(task.index())));
+        cluster.next().answer(new long[] {0, 1, 2, 3});
+        cluster.next().answer(true);
+        Received claim = cluster.next();
+        assertThat(claim.call().operation()).startsWith("tasks t claim");
+        claim.answer(new long[] {3});
+        cluster.next().answer(null);
+        assertThat(run).isCompleted();
+        assertThat(begun).containsExactly(0, 3);
+    }
+
+    @Test
     void workThatThrowsWritesNothingAndReportsItsError() {
         List<Task> leaked = new ArrayList<>();
         CompletableFuture<Void> run = run(task -> {

@@ -2,6 +2,7 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
+import io.muster.node.tasks.Desk.Ending;
 import io.muster.objects.Results;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -86,7 +87,7 @@ final class AttemptBatch {
                 staged.discard();
                 refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
             } else if (receipts.length == 0) {
-                end(port, members, false);
+                end(port, members, Ending.WON);
             } else {
                 staged.apply(applied -> applied(port, applied));
             }
@@ -95,7 +96,7 @@ final class AttemptBatch {
 
     private void applied(DeskPort port, byte[] result) {
         if (SetAddress.isOk(result)) {
-            end(port, members, Arrays.equals(result, Results.of(true)));
+            end(port, members, Arrays.equals(result, Results.of(true)) ? Ending.ALL_DONE : Ending.WON);
         } else {
             fail(port, result);
         }
@@ -107,7 +108,7 @@ final class AttemptBatch {
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
         others.forEach(member -> desk.expectAgain(member, barred.contains(member.task)));
         WorkerCall.answer(others, again);
-        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), false);
+        end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), Ending.BEATEN);
     }
 
     private static IntSet setOf(Object tasks) {
@@ -116,12 +117,12 @@ final class AttemptBatch {
 
     private void fail(DeskPort port, byte[] result) {
         WorkerCall.fail(members, result);
-        end(port, List.of(), false);
+        end(port, List.of(), Ending.BEATEN);
     }
 
-    private void end(DeskPort port, List<WorkerCall> done, boolean allDone) {
+    private void end(DeskPort port, List<WorkerCall> done, Ending ending) {
         piles.release();
-        desk.onEnded(port, done, allDone);
+        desk.onEnded(port, done, ending);
     }
 
     private void moveOn() {

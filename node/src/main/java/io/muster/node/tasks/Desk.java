@@ -161,10 +161,17 @@ final class Desk {
         claims.expect(caller.worker, hasRival);
     }
 
-    /** A batch has ended, and the tasks of these members are done, by their attempts or by others'. */
-    synchronized void onEnded(DeskPort port, List<WorkerCall> members, boolean allDone) {
+    /** How a batch ended for the members whose tasks are now done. */
+    enum Ending {
+        WON,
+        /** Others had won their tasks, and perhaps the rest of what these workers hold. */
+        BEATEN,
+        ALL_DONE
+    }
+
+    synchronized void onEnded(DeskPort port, List<WorkerCall> members, Ending ending) {
         batchesUnderWay--;
-        if (allDone) {
+        if (ending == Ending.ALL_DONE) {
             claims.end(port, members);
         } else {
             List<WorkerCall> leaving = new ArrayList<>();
@@ -176,7 +183,7 @@ final class Desk {
                     claims.add(port, member);
                 }
             }
-            WorkerCall.answer(leaving, Claims.NO_TASKS);
+            WorkerCall.answer(leaving, ending == Ending.BEATEN ? Results.of(true) : Claims.NO_TASKS);
         }
         sealThoseDue(port, true);
     }
