@@ -57,9 +57,12 @@ public record NodeSettings(
                 HousekeepingSettings.defaults());
     }
 
-    /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
+    /**
+     * An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. The
+     * pieces under way must leave room in the queue for small calls, so a queue too short for eight cuts no ordinary call.
+     */
     public int pieceBytes() {
-        return Math.clamp(queuedBytes / 8, 1 << 10, 1 << 20);
+        return queuedBytes < 8 << 10 ? 1 << 20 : (int) Math.min(queuedBytes / 8, 1 << 20);
     }
 
     /** The largest frame that this heap could ever take. */
