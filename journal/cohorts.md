@@ -12,9 +12,11 @@ applied 30,000 headers. Totals ended by time, so slow rounds logged seven times 
 
 Equal runs on the quiet machine differed by a quarter, which hides every gain below. So each option was switched on and off
 within one run, every half second or second, on all the nodes at once, and rounds were sorted by the option that they ran under. Marks
-on the monotonic clock gave each round's timeline. Two such halves agree within 3%.
+on the monotonic clock gave each round's timeline. 
 
 ## The roofline
+
+The first row is measured, and the others are estimated from profiles and timelines.
 
 | For one round, in ms | 4 KiB of longs | 4 KiB of doubles | 32 KiB of doubles |
 |---|---|---|---|

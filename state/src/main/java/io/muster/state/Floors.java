@@ -70,7 +70,8 @@ public final class Floors {
                     work += WORK_PER_CLIENT + client.recordCount();
                     if (client.isPositional()
                             && client.recordCount() > 0
-                            && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
+                            && (client.heldBytes() >= WORTH_FREEING_BYTES
+                                    || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));
                     }
                 }
