@@ -38,35 +38,20 @@ final class CallRecord {
     void readFrom(long[] cells, int at) {
         sequence = cells[at];
         fingerprint = cells[at + FINGERPRINT];
-        readOutcome(cells, at + REST_FORM_AND_SLOT);
-    }
-
-    /** Its last two cells. */
-    void readOutcome(long[] cells, int at) {
-        slot = (int) cells[at] & ((1 << SLOT_BITS) - 1);
-        set(formIn(cells[at]), cells[at + 1]);
-        rest = (int) (cells[at] >>> Integer.SIZE);
+        slot = (int) cells[at + REST_FORM_AND_SLOT] & ((1 << SLOT_BITS) - 1);
+        set(formAt(cells, at), cells[at + VALUE]);
+        rest = (int) (cells[at + REST_FORM_AND_SLOT] >>> Integer.SIZE);
     }
 
     void writeTo(long[] cells, int at) {
         cells[at] = sequence;
         cells[at + FINGERPRINT] = fingerprint;
-        writeOutcome(cells, at + REST_FORM_AND_SLOT);
-    }
-
-    void writeOutcome(long[] cells, int at) {
-        cells[at] = (long) rest << Integer.SIZE | form << SLOT_BITS | slot;
-        cells[at + 1] = value;
-    }
-
-    void releaseResult(ResultPool pool) {
-        if (form == SHARED) {
-            pool.release(pool.get(value));
-        }
+        cells[at + REST_FORM_AND_SLOT] = (long) rest << Integer.SIZE | form << SLOT_BITS | slot;
+        cells[at + VALUE] = value;
     }
 
     static void releaseResult(long[] cells, int at, ResultPool pool) {
-        if (formIn(cells[at + REST_FORM_AND_SLOT]) == SHARED) {
+        if (formAt(cells, at) == SHARED) {
             pool.release(pool.get(cells[at + VALUE]));
         }
     }
@@ -128,7 +113,7 @@ final class CallRecord {
         return form > Long.BYTES && form <= MAX_PACKED;
     }
 
-    private static int formIn(long cell) {
-        return (int) cell >>> SLOT_BITS;
+    private static int formAt(long[] cells, int at) {
+        return (int) cells[at + REST_FORM_AND_SLOT] >>> SLOT_BITS;
     }
 }

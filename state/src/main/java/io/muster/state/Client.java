@@ -32,18 +32,18 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     /** Where its long results are. */
     final ResultPool results;
 
-    /** How many records it holds itself. */
+    /** How many records it has. */
     int count;
 
     long floor;
 
-    /** For a generated client, its parked calls, also those below the floor. */
+    /** Its parked calls, also those below the floor. */
     int waits;
 
     /** The highest stamp of its calls or, if they are positional, the highest number of its changes but a last checkpoint. */
     long stamp;
 
-    /** For a generated client, the group time of its last call or release. */
+    /** The group time of its last call or release. */
     long touchedAt;
 
     /** When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. */
@@ -87,25 +87,11 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     /** The array in which that record probably lies or will go, for {@link Prefetcher}. */
     abstract long[] pageOf(long sequence);
 
-    /** Loads what else a new record changes. */
-    long touchShared() {
-        return 0;
-    }
-
     /** About where in that array. */
     abstract int cellOf(long sequence, long[] page);
 
     int recordCount() {
         return count;
-    }
-
-    long stamp() {
-        return stamp;
-    }
-
-    /** With its part of what it shares with others, but for long results. */
-    long heldBytes() {
-        return bytes();
     }
 
     long floor() {
@@ -177,14 +163,9 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
 
     /** Only a change that has run counts, since a checkpoint may take the number of one that found no room. */
     void ran(CallView call) {
-        if (isPositional()) {
-            stamp = Math.max(stamp, stampAfter(call));
+        if (isPositional() && call.isChange()) {
+            stamp = Math.max(stamp, call.sequence() - (isCheckpoint(call) ? 1 : 0));
         }
-    }
-
-    /** What a positional call that has run raises its client's stamp to. */
-    static long stampAfter(CallView call) {
-        return call.isChange() ? call.sequence() - (isCheckpoint(call) ? 1 : 0) : 0;
     }
 
     /** Whether this is a copy of the checkpoint whose floor {@link Floors} passed on, perhaps before its client heard. */
@@ -198,7 +179,7 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
 
     /** Whether a run has made a change in place of the checkpoint that gives this floor, or after it. */
     boolean wentPast(long newFloor) {
-        return isPositional() && floor() < newFloor && stamp() > 0 && newFloor - 1 <= stamp();
+        return isPositional() && floor() < newFloor && stamp > 0 && newFloor - 1 <= stamp;
     }
 
     /** Whether a group would act the same had it never heard of this client. */
@@ -209,7 +190,7 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
     Client copyWithoutCalls(ResultPool pool) {
         Client copy = of(kind(), name, pool);
         copy.raiseFloor(floor());
-        copy.stamp = stamp();
+        copy.stamp = stamp;
         copy.touchedAt = touchedAt;
         copy.reviewAt = reviewAt;
         return copy;
@@ -217,7 +198,7 @@ abstract sealed class Client extends Item permits NumberedClient, PositionalClie
 
     @Override
     long bytes() {
-        return OVERHEAD_BYTES + name.length + Math.max((long) count * BYTES_PER_RECORD, allocatedBytes());
+        return OVERHEAD_BYTES + name.length + Math.max((long) recordCount() * BYTES_PER_RECORD, allocatedBytes());
     }
 
     @Override

@@ -16,7 +16,6 @@ final class Clients {
 
     final KeyTable<Client> table = new KeyTable<>();
     final ResultPool results = new ResultPool();
-    final CohortRecords cohorts = new CohortRecords(table, results);
 
     private final long namespace;
     private final Clocks clocks;
@@ -33,7 +32,7 @@ final class Clients {
     }
 
     long bytes() {
-        return table.bytes() + results.bytes() + cohorts.bytes();
+        return table.bytes() + results.bytes();
     }
 
     @Nullable
@@ -52,11 +51,6 @@ final class Clients {
     @Nullable
     Client find(int kind, byte[] name) {
         return table.find(Client.key(kind, name, 0, name.length), name, 0, name.length);
-    }
-
-    /** Whether any name has been used with numbers that are not positions. */
-    boolean hasChosenNumbers() {
-        return (kinds & (1 << CallHeader.NAMED | 1 << CallHeader.NAMED_V1)) != 0;
     }
 
     /** The client of another kind that has the call's name. */
@@ -111,18 +105,11 @@ final class Clients {
         table.reweigh(client.key, client);
     }
 
-    /** Records how a parked call ended, unless its client's floor has passed it. */
-    void released(Waiter waiter, Client client, byte[] result, CallRecord scratch) {
-        CohortRecord cohort = waiter.member == Members.NONE ? null : cohorts.withSequence(waiter.sequence);
-        if (cohort != null && cohort.find(waiter.member, scratch)) {
-            images.beforeChange(namespace, client);
-            scratch.setResult(result, results);
-            cohort.put(waiter.member, scratch);
-            return;
-        }
+    /** Records how a parked call ended, unless the client's floor has passed it. */
+    void released(Client client, long sequence, byte[] result, CallRecord scratch) {
         touch(client);
-        client.waits -= client.isGenerated() ? 1 : 0;
-        if (client.findRecord(waiter.sequence, scratch)) {
+        client.waits--;
+        if (client.findRecord(sequence, scratch)) {
             scratch.setResult(result, results);
             client.replaceRecord(scratch);
         }
@@ -150,7 +137,6 @@ final class Clients {
 
     /** Copies every floor and stamp to {@code upper}, and moves there the records of the slots from the given one. */
     void splitOff(int firstSlot, Clients upper) {
-        cohorts.dissolveAll();
         CallRecord record = new CallRecord();
         IdentityHashMap<SharedResult, SharedResult> movedResults = new IdentityHashMap<>();
         List<Client> all = new ArrayList<>();

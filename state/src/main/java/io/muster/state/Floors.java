@@ -70,8 +70,7 @@ public final class Floors {
                     work += WORK_PER_CLIENT + client.recordCount();
                     if (client.isPositional()
                             && client.recordCount() > 0
-                            && (client.heldBytes() >= WORTH_FREEING_BYTES
-                                    || client.resultBytes() >= WORTH_FREEING_BYTES)) {
+                            && (client.bytes() >= WORTH_FREEING_BYTES || client.resultBytes() >= WORTH_FREEING_BYTES)) {
                         holders.add(new ResultHolder(space.generation, client.name, client.floor()));
                     }
                 }

@@ -242,10 +242,6 @@ final class Group implements GroupState {
         CallView call = envelope.call();
         Namespace space = namespaces.change(call.namespace());
         Clients clients = space.clients;
-        CohortRecord cohort = clients.cohorts.of(envelope);
-        if (cohort != null && runsInCohort(space, cohort, envelope, full, replies)) {
-            return;
-        }
         Client client = clients.find(envelope);
         Waiter unwanted = call.isWithdrawal() ? known.waiterOf(client, envelope) : null;
         if (unwanted != null) {
@@ -281,40 +277,8 @@ final class Group implements GroupState {
             }
             host.complete(refusal);
         }
-        client = client == null ? clients.create(call) : client;
-        finish(space, client, envelope, replies);
-        if (client instanceof PositionalClient positional) {
-            clients.cohorts.onOwnRecord(positional, envelope);
-        }
+        finish(space, client == null ? clients.create(call) : client, envelope, replies);
         host.releaseResult();
-    }
-
-    /** The common case of {@link #applyOnce} for a worker in step with others. Returns false, having done nothing, for any other. */
-    private boolean runsInCohort(
-            Namespace space, CohortRecord cohort, Envelope envelope, boolean full, Replies replies) {
-        CohortRecords cohorts = space.clients.cohorts;
-        int member = KnownCalls.dependsOnlyOnItsRecord(space.clients, envelope.call())
-                ? cohorts.memberWithoutRecord(cohort, envelope)
-                : Members.NONE;
-        if (member == Members.NONE) {
-            return false;
-        }
-        Client client = cohorts.members.client(member);
-        namespaces.images.beforeChange(space.generation, client);
-        if (!runs(space, client, envelope, full, replies)) {
-            envelope.answer(refusalForWantOfRoom(space, envelope.call()), replies);
-            host.account.cancel();
-            return true;
-        }
-        Waiter waiter = parkIfWaiting(client, envelope);
-        if (waiter != null) {
-            waiter.member = member;
-        }
-        cohorts.put(cohort, member, recordOf(space, envelope, waiter));
-        cohorts.members.noteChange(member, Client.stampAfter(envelope.call()));
-        answerOrLeaveWaiting(space, envelope, waiter, replies);
-        host.releaseResult();
-        return true;
     }
 
     /** Returns false, having done nothing, if there is no room for the call. */
@@ -340,41 +304,27 @@ final class Group implements GroupState {
 
     /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */
     private void finish(Namespace space, @Nullable Client client, Envelope envelope, Replies replies) {
-        Waiter waiter = parkIfWaiting(client, envelope);
+        CallView call = envelope.call();
+        Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
         if (client != null) {
-            client.addRecord(recordOf(space, envelope, waiter));
-            client.ran(envelope.call());
+            record.sequence = envelope.sequence();
+            record.fingerprint = envelope.fingerprint();
+            record.slot = Slots.ofKey(envelope.objectKey());
+            if (waiter != null) {
+                record.set(CallRecord.PARKED, waiter.number);
+            } else if (host.ending() == ObjectHost.Ending.LONG) {
+                record.set(CallRecord.LONG, host.value());
+            } else {
+                record.setResult(host.result(), client.results);
+                host.budget.onRecorded(host.result(), record.fingerprint);
+                if (record.form == CallRecord.SHARED && client.results.get(record.value).holders == 1) {
+                    host.account.addResult(host.result().length);
+                }
+            }
+            client.addRecord(record);
+            client.ran(call);
             space.clients.table.reweigh(client.key, client);
         }
-        answerOrLeaveWaiting(space, envelope, waiter, replies);
-    }
-
-    private @Nullable Waiter parkIfWaiting(@Nullable Client client, Envelope envelope) {
-        return host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
-    }
-
-    /** Of the call that has just run. It holds its result, and is valid until the next. */
-    private CallRecord recordOf(Namespace space, Envelope envelope, @Nullable Waiter waiter) {
-        record.sequence = envelope.sequence();
-        record.fingerprint = envelope.fingerprint();
-        record.slot = Slots.ofKey(envelope.objectKey());
-        if (waiter != null) {
-            record.set(CallRecord.PARKED, waiter.number);
-        } else if (host.ending() == ObjectHost.Ending.LONG) {
-            record.set(CallRecord.LONG, host.value());
-        } else {
-            ResultPool results = space.clients.results;
-            record.setResult(host.result(), results);
-            host.budget.onRecorded(host.result(), record.fingerprint);
-            if (record.form == CallRecord.SHARED && results.get(record.value).holders == 1) {
-                host.account.addResult(host.result().length);
-            }
-        }
-        return record;
-    }
-
-    private void answerOrLeaveWaiting(Namespace space, Envelope envelope, @Nullable Waiter waiter, Replies replies) {
-        CallView call = envelope.call();
         host.account.settle();
         if (waiter == null) {
             sendEnding(envelope, replies);

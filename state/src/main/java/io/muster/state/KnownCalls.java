@@ -3,7 +3,6 @@ package io.muster.state;
 import io.muster.objects.Results;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
-import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import java.util.List;
 import java.util.Objects;
@@ -22,15 +21,6 @@ final class KnownCalls {
 
     boolean include(@Nullable Client client, Envelope envelope) {
         return findRecord(client, envelope) != null || refusal(client, envelope) != null;
-    }
-
-    /** Whether a positional call is new if only its client has its floor, and no record with its number. */
-    static boolean dependsOnlyOnItsRecord(Clients clients, CallView call) {
-        Position position = call.position();
-        return !call.isWithdrawal()
-                && position.repeat() < 2
-                && !clients.hasChosenNumbers()
-                && (position.ordinal() == 0 || position.floor() == 1);
     }
 
     /** Returns false, having done nothing, for a new call. */

@@ -72,7 +72,6 @@ final class Namespace {
                     client.waits--;
                     waiter.client = Objects.requireNonNull(upper.clients.find(client.kind(), client.name));
                     waiter.client.waits++;
-                    waiter.member = Members.NONE;
                 }
             }
         }

@@ -7,7 +7,6 @@ import io.muster.objects.LiveObject;
 import io.muster.objects.ObjectType;
 import io.muster.objects.Refusal;
 import io.muster.protocol.ByteReader;
-import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
@@ -143,7 +142,7 @@ final class ObjectHost implements Invocation {
         Waiter waiter =
                 new Waiter(waits, parkedAs, limit < 0 ? Clocks.NEVER : clocks.now + limit, client, call.sequence());
         space().room.add(waiter);
-        if (client != null && call.call().kind() == CallHeader.GENERATED) {
+        if (client != null) {
             client.waits++;
         }
         return waiter;
@@ -416,7 +415,7 @@ final class ObjectHost implements Invocation {
 
     private void record(Waiter waiter, byte[] answer) {
         if (waiter.client != null) {
-            space().clients.released(waiter, waiter.client, answer, scratch);
+            space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         } else {
             Staging.onAnswer(space(), images, waiter, answer);
         }

@@ -5,7 +5,6 @@ import static io.muster.state.CallRecord.CELLS;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Position;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A named client whose calls are known by their {@link Positions}. Those numbers are hashes, so its records lie in a
  * linear-probing table, where finding that a call is new and recording it touch the same cache line. A table that would
- * take long to rebuild is divided instead, by extendible hashing. Its records of calls that it makes in step with others
- * are in {@link CohortRecords}.
+ * take long to rebuild is divided instead, by extendible hashing.
  */
 final class PositionalClient extends Client {
     private static final int LEAST_PLACES = 2;
@@ -38,39 +36,8 @@ final class PositionalClient extends Client {
     /** The tables by their hashes' leading bits. */
     private long @Nullable [][] directory;
 
-    private @Nullable CohortRecords cohorts;
-    private int member = Members.NONE;
-
     PositionalClient(byte[] name, ResultPool results) {
         super(CallHeader.POSITIONAL, name, results);
-    }
-
-    boolean isMember() {
-        return cohorts != null;
-    }
-
-    void join(CohortRecords records, int number) {
-        cohorts = number == Members.NONE ? null : records;
-        member = number;
-    }
-
-    @Override
-    long stamp() {
-        return cohorts == null ? stamp : Math.max(stamp, cohorts.members.lastChange(member));
-    }
-
-    @Override
-    int recordCount() {
-        int[] all = {count};
-        if (cohorts != null) {
-            cohorts.forEachRecordOf(member, _ -> all[0]++);
-        }
-        return all[0];
-    }
-
-    @Override
-    long heldBytes() {
-        return bytes() + (long) (recordCount() - count) * CohortRecord.BYTES_PER_MEMBER;
     }
 
     @Override
@@ -84,17 +51,12 @@ final class PositionalClient extends Client {
         int at = search(table, sequence);
         if (table[at] != 0) {
             found.readFrom(table, at);
-            return true;
         }
-        CohortRecord cohort = cohortHolding(sequence);
-        return cohort != null && cohort.find(member, found);
+        return table[at] != 0;
     }
 
     @Override
     void addRecord(CallRecord record) {
-        if (replacesInCohort(record)) {
-            return;
-        }
         long[] table = tableOf(record.sequence);
         int at = search(table, record.sequence);
         if (table[at] == 0) {
@@ -104,9 +66,6 @@ final class PositionalClient extends Client {
                 return;
             }
             count++;
-            if (cohorts != null) {
-                cohorts.members.noteOwn(member, record.sequence);
-            }
             if (directory != null) {
                 table[table.length - COUNT_FROM_END]++;
             }
@@ -116,16 +75,14 @@ final class PositionalClient extends Client {
 
     @Override
     void replaceRecord(CallRecord record) {
-        addRecord(record);
+        long[] table = tableOf(record.sequence);
+        record.writeTo(table, search(table, record.sequence));
     }
 
     /** No record's number is below a floor. */
     @Override
     void raiseFloor(long newFloor) {
         floor = Math.max(floor, newFloor);
-        if (cohorts != null) {
-            cohorts.members.setFloor(member, floor);
-        }
     }
 
     /** All the records are of calls from before the checkpoint. */
@@ -134,11 +91,7 @@ final class PositionalClient extends Client {
         if (newFloor <= floor) {
             return;
         }
-        raiseFloor(newFloor);
-        if (cohorts != null) {
-            cohorts.dropRecordsOf(member, newFloor);
-            cohorts.members.noteOwnsNothing(member);
-        }
+        floor = newFloor;
         for (long[] table : tables()) {
             for (int at = 0; at < cellsOf(table); at += CELLS) {
                 CallRecord.releaseResult(table, at, results);
@@ -154,25 +107,19 @@ final class PositionalClient extends Client {
 
     @Override
     long[] copyRecords() {
-        LongArrayList cells = new LongArrayList(count * CELLS);
+        long[] cells = new long[count * CELLS];
+        int copied = 0;
         for (long[] table : tables()) {
             for (int at = 0; at < cellsOf(table); at += CELLS) {
                 if (table[at] != 0) {
-                    cells.addElements(cells.size(), table, at, CELLS);
+                    System.arraycopy(table, at, cells, copied, CELLS);
+                    copied += CELLS;
                 }
             }
         }
-        if (cohorts != null) {
-            cohorts.forEachRecordOf(member, record -> {
-                cells.size(cells.size() + CELLS);
-                record.writeTo(cells.elements(), cells.size() - CELLS);
-            });
-        }
-        cells.trim();
-        return cells.elements();
+        return cells;
     }
 
-    /** None may be in a cohort. */
     @Override
     long[] takeRecords() {
         long[] cells = copyRecords();
@@ -192,26 +139,8 @@ final class PositionalClient extends Client {
     }
 
     @Override
-    long touchShared() {
-        return cohorts == null ? 0 : cohorts.members.lastChange(member);
-    }
-
-    @Override
     int cellOf(long sequence, long[] page) {
         return homeOf(page, sequence);
-    }
-
-    private @Nullable CohortRecord cohortHolding(long sequence) {
-        CohortRecord cohort = cohorts == null ? null : cohorts.withSequence(sequence);
-        return cohort != null && cohort.has(member) ? cohort : null;
-    }
-
-    private boolean replacesInCohort(CallRecord record) {
-        CohortRecord cohort = cohortHolding(record.sequence);
-        if (cohort != null) {
-            cohort.put(member, record);
-        }
-        return cohort != null;
     }
 
     private void forgetRecords() {

@@ -1,7 +1,6 @@
 package io.muster.state;
 
 import io.muster.protocol.CallHeader;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +23,6 @@ final class Prefetcher {
     private long sink;
 
     void fetch(Namespace space, Envelope[] calls, int count) {
-        CohortRecords cohorts = space.clients.cohorts;
-        CohortRecord cohort = cohorts.members.size() < LEAST_ITEMS ? null : cohorts.of(calls[0]);
-        if (cohort != null && cohort == cohorts.of(calls[count - 1])) {
-            fetchMembers(cohorts.members, cohort, calls, count);
-            return;
-        }
         if (space.clients.table.size() >= LEAST_ITEMS) {
             fetchClients(space.clients.table, calls, count);
         }
@@ -42,7 +35,7 @@ final class Prefetcher {
         @Nullable Item[] clients = new Item[waiters.size()];
         long[] sequences = new long[waiters.size()];
         for (int i = 0; i < clients.length; i++) {
-            clients[i] = waiters.get(i).member == Members.NONE ? waiters.get(i).client : null;
+            clients[i] = waiters.get(i).client;
             sequences[i] = waiters.get(i).sequence;
         }
         fetchRecords(clients, sequences);
@@ -62,23 +55,6 @@ final class Prefetcher {
         fetchRecords(guess(table, keys), sequences);
     }
 
-    private void fetchMembers(Members members, CohortRecord cohort, Envelope[] calls, int count) {
-        long[] keys = new long[count];
-        for (int i = 0; i < count; i++) {
-            keys[i] = calls[i].call().kind() == CallHeader.POSITIONAL ? calls[i].clientKey() : 0;
-        }
-        long sum = 0;
-        for (long key : keys) {
-            sum += members.touchIndex(key);
-        }
-        int[] numbers = new int[count];
-        Arrays.setAll(numbers, i -> Math.max(0, members.guess(keys[i])));
-        for (int member : numbers) {
-            sum += members.floor(member) + (cohort.has(member) ? 1 : 0);
-        }
-        sink = sum;
-    }
-
     private void fetchRecords(@Nullable Item[] clients, long[] sequences) {
         long sum = 0;
         for (Item item : clients) {
@@ -91,9 +67,6 @@ final class Prefetcher {
         for (int i = 0; i < clients.length; i++) {
             Item item = clients[i];
             sum += pages[i].length + (item == null ? 0 : item.name.length);
-        }
-        for (Item item : clients) {
-            sum += item instanceof Client client ? client.touchShared() : 0;
         }
         int[] cells = new int[clients.length];
         for (int i = 0; i < clients.length; i++) {

@@ -21,10 +21,7 @@ final class SavedClient implements SavedItem {
     SavedClient(long namespace, Client client) {
         ByteWriter out = new ByteWriter().u8(ImageFormat.CLIENT).varint(namespace);
         out.u8(client.kind()).blob(client.name);
-        out.varint(client.floor())
-                .varint(client.stamp())
-                .varint(client.isGenerated() ? client.touchedAt : 0)
-                .varint(client.reviewAt);
+        out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
         head = out.toArray();
         cells = client.copyRecords();
         for (int from = 0; from < cells.length; from += CallRecord.CELLS) {

@@ -41,7 +41,7 @@ final class SharedNumbers {
             Client program = clients.find(CallHeader.POSITIONAL, call);
             // Only if all its changes were to this object does a number tell the count.
             return program != null
-                            && hasChange(program, call, program.stamp(), found)
+                            && hasChange(program, call, program.stamp, found)
                             && hasChange(program, call, call.sequence(), found)
                     ? program
                     : null;
@@ -73,7 +73,7 @@ final class SharedNumbers {
         if (call.sequence() < program.floor()) {
             return Refusals.belowFloor(call, program);
         }
-        return call.sequence() <= program.stamp() && hasChange(program, call, program.floor(), scratch)
+        return call.sequence() <= program.stamp && hasChange(program, call, program.floor(), scratch)
                 ? Status.EXPIRED.result(Refusals.describe(call) + " has a number that the client's program has used")
                 : null;
     }

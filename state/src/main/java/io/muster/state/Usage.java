@@ -55,8 +55,7 @@ record Usage(Namespaces spaces, int end) {
             }
         }
         Map<String, Long> bytesByName = new HashMap<>();
-        clients.forEach(
-                client -> bytesByName.merge(nameOf(client), client.heldBytes() + client.resultBytes(), Long::sum));
+        clients.forEach(client -> bytesByName.merge(nameOf(client), client.bytes() + client.resultBytes(), Long::sum));
         Map<String, @Nullable Object> page = new HashMap<>(Map.of("clients", bytesByName, "end", end));
         page.put("next", next == KeyTable.END ? null : next);
         return page;

@@ -15,9 +15,6 @@ final class Waiter extends Alarm {
     final long sequence;
     boolean hasEnded;
 
-    /** Its client's number among the {@link Members}, if its record went into a cohort's. It is not replicated. */
-    int member = Members.NONE;
-
     /** For its {@linkplain Leases lease}. It is not replicated. */
     byte checksSinceCopy;
 
