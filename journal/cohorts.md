@@ -51,10 +51,10 @@ nodes speak for, and waits until those are the barrier's parties.
 | Holding by count, 4 KiB of longs | 59.3 ms, 2,043 totals, 316 entries | 56.9 ms, 768 totals, 185 entries |
 | The primary's count, 32 KiB (three runs) | 253, 167, 169 ms; 640-740 entries | 220, 148, 149 ms; 390-410 entries |
 | The same at 4 KiB of doubles | 71.7 ms | 70.7 ms, so small totals do not wait |
-| Hashing before the loads in `Prefetcher`, in a harness with cold caches | 36 ms of a replica's CPU a round | 27 |
+| Hashing before the loads in `Prefetcher`, in a harness with cold caches | 36 ms of a replica's CPU a round | 27, under another load |
 | Fetching sixteen replies' calls together | 66.6 ms | 64.8 ms |
 
-## What was not built: members' numbers and bitmaps
+## Members' numbers: built, and removed
 
 The plan was one bit for each worker. Before building it we measured the most that it could give: in every other twenty rounds the groups
 skipped identity altogether, with no client, no check and no record.
@@ -65,10 +65,19 @@ skipped identity altogether, with no client, no check and no record.
 | The same, four relays | 54.8 | 46.0 |
 | 32 KiB of doubles, on a busy host | 239 | 256 |
 
-That is 4 to 9 ms, and reaches no target. Bitmaps would get only part of it. They help the three like calls and not the merges, whose
-positions and fingerprints differ. They need the workers' floors to be equal, which fails once workers make different numbers of
-changes. And they need a second store of records, whose shared results must be counted alike on a replica that was restored from a snapshot, or
-replicas would differ on whether a call has room. A call still costs a replica about 0.9 µs, half of it in cache misses.
+That is 4 to 9 ms, and reaches no target. We built it all the same (commit 5216aba). Each replica numbered its workers, and kept the
+records of a call that many made at one position in a dense array by number, with a Bloom filter for each worker's other records.
+Images did not show it, so replicas could choose for themselves, and a restored replica was the test's oracle.
+
+| | Records by client | By call |
+|---|---|---|
+| 4 KiB of longs, three relays; four | 54.1; 54.0 ms | 53.7; 51.9 |
+| The harness: a claim, an arrival, a read, in ns (different minutes) | 472, 726, 510 | 441, 699, 525 |
+
+It helps only the three like calls, adds a miss to each merge, and needs the workers' floors to be equal, which fails once they make
+different numbers of changes. That did not pay for a second store and a second way to decide that a call is new. What remains of a call's
+cost is spread over parsing, hashing, dispatch and recording, so the rest of the 4 to 9 ms needs a group that never looks at a member:
+numbers that are given out for the whole fleet, and one waiter for a cohort.
 
 ## What gave nothing
 
@@ -97,6 +106,6 @@ arrivals take 9 ms, mostly in recording members.
 
 ## Next
 
-1. Keep a named client's floor, name and records in one array, found through a dense index. That halves the misses for every call, ragged or not.
+1. Number a fleet's workers in the directory, so that a cohort travels as a bitmap. It would matter most on many machines, where the like calls stay serial.
 2. Write the third copy of a large total after the commit. On one disk that is a third of the wait; on separate disks it gains nothing.
 3. Send a large shared result with `sendfile`, which spares a copy for each of 6,000 readers.
