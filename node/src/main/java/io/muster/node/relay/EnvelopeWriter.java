@@ -8,6 +8,9 @@ import java.util.Arrays;
 public final class EnvelopeWriter {
     private static final int NO_OPERATION = -1;
 
+    /** Groups judge a call's work and growth by its bytes in the log, so a longer operation is written every time. */
+    private static final int MOST_SHARED_BYTES = 256;
+
     private final ByteWriter out;
     private int operationStart;
     private int operationEnd = NO_OPERATION;
@@ -28,6 +31,7 @@ public final class EnvelopeWriter {
 
     public void add(Call call) {
         if (operationEnd == NO_OPERATION
+                || operationEnd - operationStart > MOST_SHARED_BYTES
                 || !Arrays.equals(
                         out.array(), operationStart, operationEnd, call.bytes, call.operationStart, call.end)) {
             addWhole(call);

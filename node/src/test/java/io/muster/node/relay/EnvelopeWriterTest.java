@@ -46,6 +46,12 @@ class EnvelopeWriterTest {
     }
 
     @Test
+    void equalCallsThatAddMuchTakeTheirWholePlaceInTheLog() {
+        EnvelopeWriter.Call large = add(1, 0, 0, new byte[1000]);
+        assertThat(write(List.of(large, large))).hasSize(2 * write(List.of(large)).length);
+    }
+
+    @Test
     void aMemberWithNoCallBeforeItIsMalformed() {
         byte[] run = write(List.of(add(1, 0, 0, 1), add(2, 0, 0, 1)));
         int second = write(List.of(add(1, 0, 0, 1))).length;
@@ -59,7 +65,7 @@ class EnvelopeWriterTest {
         return out.take();
     }
 
-    private static EnvelopeWriter.Call add(int worker, int origin, long fingerprint, long amount) {
+    private static EnvelopeWriter.Call add(int worker, int origin, long fingerprint, Object amount) {
         ByteWriter out = new ByteWriter();
         CallHeader.generated(out, 0, worker % 3, worker % 5 - 1, worker, 0, worker + 1, 1, 0);
         int operationStart = out.size();
