@@ -43,6 +43,16 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         return new Location(group, primary < 0 ? null : addressOf(primary), addressesOf(health.votersOf(group)));
     }
 
+    /** Why the node's replicas cannot be moved away now, or null if they can. */
+    @Nullable
+    String whyUnsafeToDrain(int node) {
+        ClusterHealth health = health();
+        Map<Integer, Long> limits = new TreeMap<>();
+        statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
+        String danger = health.whyUnsafeToDrain(node);
+        return danger != null ? danger : health.whyNoRoomWithout(node, limits);
+    }
+
     /** The member with this id or address. */
     Member member(String idOrAddress) {
         return map.members().stream()

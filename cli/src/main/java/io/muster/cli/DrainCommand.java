@@ -1,10 +1,12 @@
 package io.muster.cli;
 
 import io.muster.client.Muster;
+import io.muster.placement.ClusterMap;
 import io.muster.placement.Joining;
 import io.muster.placement.Member;
 import io.muster.placement.SystemTypes;
 import java.time.Duration;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,35 +44,44 @@ final class DrainCommand implements Runnable {
             System.out.println(member.address() + " stays in the cluster.");
             return;
         }
-        String danger = view.health().whyUnsafeToDrain(member.id());
+        String danger = view.whyUnsafeToDrain(member.id());
         if (danger != null) {
             throw CommandFailure.refused("it is not safe to drain " + member.address() + ": " + danger);
         }
-        tellDirectory("drain", member);
+        long begun = tellDirectory("drain", member).version();
         Survey survey = options.surveyFrom(view);
-        if (!Patience.await(
-                wait,
-                POLL,
-                () -> survey.tryTake().filter(now -> isGone(member, now)).isPresent())) {
-            throw CommandFailure.noAnswer(member.address() + " is still draining; see `muster status`");
+        ClusterMap end = Patience.find(
+                        wait,
+                        POLL,
+                        () -> survey.tryTake()
+                                .map(ClusterView::map)
+                                .filter(map -> map.version() >= begun && hasEnded(member, map)))
+                .orElseThrow(
+                        () -> CommandFailure.noAnswer(member.address() + " is still draining; see `muster status`"));
+        if (!end.hasRemoved(member.id())) {
+            throw CommandFailure.refused("the drain was cancelled, so " + member.address() + " stays in the cluster");
         }
         System.out.println(member.address() + " was drained and removed.");
     }
 
-    private void tellDirectory(String method, Member member) {
+    /** Returns a map that is no older than the change. */
+    private ClusterMap tellDirectory(String method, Member member) {
         try (Muster muster = options.client().build()) {
             muster.call(SystemTypes.CLUSTER, Joining.NAME, method, member.id());
+            return ClusterMap.decode(
+                    (byte[]) Objects.requireNonNull(muster.read(SystemTypes.CLUSTER, Joining.NAME, "map")));
         }
     }
 
-    private boolean isGone(Member member, ClusterView view) {
-        long left = view.map().groups().stream()
+    private boolean hasEnded(Member member, ClusterMap map) {
+        long left = map.groups().stream()
                 .filter(group -> group.nodes().contains(member.id()))
                 .count();
         if (left != lastReported) {
             System.err.println("Draining " + member.address() + ": " + left + " replicas left");
             lastReported = left;
         }
-        return view.map().hasRemoved(member.id());
+        Member now = map.member(member.id());
+        return now == null || now.state() != Member.State.DRAINING;
     }
 }

@@ -1,11 +1,24 @@
 package io.muster.cli;
 
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Polling for something that another process brings about. */
 public final class Patience {
     private Patience() {}
+
+    /** Returns the first thing that is found within the limit. */
+    static <T> Optional<T> find(Duration limit, Duration pause, Supplier<Optional<T>> search) {
+        AtomicReference<T> found = new AtomicReference<>();
+        await(limit, pause, () -> {
+            search.get().ifPresent(found::set);
+            return found.get() != null;
+        });
+        return Optional.ofNullable(found.get());
+    }
 
     /** Returns whether the condition came true within the limit. */
     public static boolean await(Duration limit, Duration pause, BooleanSupplier condition) {

@@ -66,15 +66,15 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         Survey survey = options.survey();
-        if (wait != null) {
-            Patience.await(
-                    wait,
-                    POLL,
-                    () -> survey.tryTake()
-                            .filter(view -> view.health().isHealthy())
-                            .isPresent());
-        }
-        ClusterView found = survey.take();
+        // The view that ended the wait is the one to show: under load, the next may find a replica behind.
+        ClusterView found = wait == null
+                ? survey.take()
+                : Patience.find(
+                                wait,
+                                POLL,
+                                () -> survey.tryTake()
+                                        .filter(view -> view.health().isHealthy()))
+                        .orElseGet(survey::take);
         Report report = report(found, survey.strangersTo(found.map()));
         survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
         System.out.println(json ? Json.line(report) : text(report));
@@ -120,7 +120,8 @@ final class StatusCommand implements Callable<Integer> {
 
     private static String text(Report report) {
         List<String> lines = new ArrayList<>();
-        lines.add("Cluster %s, with %d groups, is %s.".formatted(report.clusterId(), report.groups(), verdict(report)));
+        lines.add("Cluster %s, with %d groups and a directory, is %s."
+                .formatted(report.clusterId(), report.groups(), verdict(report)));
         report.problems().forEach(problem -> lines.add("  " + problem));
         report.warnings().stream().limit(WARNINGS_SHOWN).forEach(warning -> lines.add("  " + warning));
         if (report.warnings().size() > WARNINGS_SHOWN) {

@@ -172,6 +172,41 @@ public final class ClusterHealth {
                 .orElse(null);
     }
 
+    /**
+     * Why the other active nodes could not hold the data, or null if they could. Placement gives each an equal share,
+     * whatever its heap.
+     *
+     * @param limitBytes how much data a node may hold, by its id, for those that have said
+     */
+    public @Nullable String whyNoRoomWithout(int node, Map<Integer, Long> limitBytes) {
+        List<Integer> staying = map.activeMembers().stream()
+                .map(Member::id)
+                .filter(id -> id != node)
+                .toList();
+        if (staying.isEmpty()
+                || map.groups().stream().noneMatch(group -> group.nodes().contains(node))) {
+            return null;
+        }
+        long oneCopy = replicasByGroup.values().stream()
+                .mapToLong(replicas -> replicas.values().stream()
+                        .mapToLong(ReplicaReport::bytes)
+                        .max()
+                        .orElse(0))
+                .sum();
+        long share = oneCopy * ClusterMap.REPLICAS / staying.size();
+        return limitBytes.entrySet().stream()
+                .filter(limit -> staying.contains(limit.getKey()) && limit.getValue() < share)
+                .min(Map.Entry.comparingByValue())
+                .map(least ->
+                        "the %d nodes that stay would hold about %d MiB each, and %s has room for %d MiB. Add nodes or delete data first"
+                                .formatted(
+                                        staying.size(),
+                                        Math.ceilDiv(share, 1 << 20),
+                                        diagnosis.addresses(List.of(least.getKey())),
+                                        least.getValue() >> 20))
+                .orElse(null);
+    }
+
     private @Nullable String troubleOf(Group group) {
         ReplicaReport primary = primaryReport(group.id());
         if (primary == null) {

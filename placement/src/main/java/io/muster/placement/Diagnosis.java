@@ -46,7 +46,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " if you have those; otherwise " + SALVAGE + ".";
         } else if (2 * missing > voters.size()) {
             advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
-                    + "; if that is gone for good, " + SALVAGE + ".";
+                    + ", or start " + addresses(lost)
+                    + " on its current folder if you have that. If both are gone for good, " + SALVAGE + ".";
         } else if (voters.size() == 2 && lost.size() == 1) {
             disksToTrust =
                     voters.stream().filter(voter -> !lost.contains(voter)).toList();

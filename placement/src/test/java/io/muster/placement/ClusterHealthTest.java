@@ -70,7 +70,7 @@ class ClusterHealthTest {
                 ClusterHealth.of(map, Map.of(0, recovering(List.of(2), true), 1, recovering(List.of(2), false)));
 
         assertThat(health.stuckGroups().getFirst().advice())
-                .contains("Start host-2:7400", "muster salvage")
+                .contains("Start host-2:7400", "host-0:7400 on its current folder", "muster salvage")
                 .doesNotContain("trust-disk");
         assertThat(health.whyNotTrustDisk(0)).contains("lacks writes");
         assertThat(health.whyNotTrustDisk(1)).contains("no stuck group");

@@ -74,7 +74,7 @@ final class Verdicts {
         if (isFromStray(peer, origin)) {
             return;
         }
-        if (refusers.isEmpty()) {
+        if (refusers.isEmpty() && !map.get().hasRemoved(self)) {
             LOG.warn(
                     "Node {} knows of writes by this node that its data folder lacks, so the folder is new or an old copy."
                             + " It will be refilled once a majority of each of its groups agrees",

@@ -37,8 +37,11 @@ abstract class LocalClusterFixture {
     }
 
     LocalCluster start(int nodes) throws Exception {
-        new Shell(scratch)
-                .run("local start --nodes", nodes, "--port", SparePorts.reserve(), "--dir", folder)
+        return start(nodes, new Shell(scratch));
+    }
+
+    LocalCluster start(int nodes, Shell starter) throws Exception {
+        starter.run("local start --nodes", nodes, "--port", SparePorts.reserve(), "--dir", folder)
                 .succeeds();
         LocalCluster cluster = LocalCluster.open(folder);
         shell = new Shell(scratch).with("MUSTER_CLUSTER", String.join(",", cluster.addresses()));

@@ -132,6 +132,11 @@ class LocalClusterIT extends LocalClusterFixture {
         assertThat(leaving.log()).content().contains("was removed from its cluster");
         assertThat(shell.run("status --json --wait 60s").json().get("nodes")).hasSize(3);
         assertNothingIsLost(LocalCluster.open(folder));
+
+        LocalCluster.open(folder).start(0);
+        assertThat(Patience.await(Duration.ofMinutes(1), Duration.ofMillis(100), () -> !leaving.isRunning()))
+                .isTrue();
+        assertThat(leaving.log()).content().doesNotContain("It will be refilled");
     }
 
     @Test
