@@ -320,8 +320,18 @@ final class TaskWorker {
                 });
     }
 
+    /** Nothing changes the writes, so they are lent and not copied again. */
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {
-        return caller.request(kind, Results::anything, TaskCalls.TYPE, name, method, arguments)
+        return new Request<>(
+                        caller.engine(),
+                        caller.options(),
+                        kind,
+                        Results::anything,
+                        true,
+                        TaskCalls.TYPE,
+                        name,
+                        method,
+                        arguments)
                 .outsideProgramOrder();
     }
 

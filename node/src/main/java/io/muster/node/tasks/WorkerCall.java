@@ -1,5 +1,7 @@
 package io.muster.node.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,6 +68,12 @@ final class WorkerCall {
     /** Passes on the refusal of a call that was made for them. After any other failure, they must ask again. */
     static void fail(Collection<WorkerCall> callers, byte[] result) {
         Status status = Status.of(result[0]);
+        if (status == Status.FULL) {
+            // The workers did not make the call that it names.
+            String message = new String(result, 1, result.length - 1, UTF_8);
+            answer(callers, status.result(message.replaceFirst("'(grant|watch|decide)'", "tasks")));
+            return;
+        }
         answer(
                 callers,
                 status.outcome() == Status.Outcome.DID_NOT_HAPPEN || status == Status.DROPPED ? result : SEND_AGAIN);
