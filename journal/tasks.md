@@ -113,6 +113,24 @@ Duplicating sooner was tried with `bench/SlowWorkers.java`, three runs each afte
 The eager rule meets the ratio mostly by spoiling its denominator: a worker that runs a needless duplicate comes late to the next level,
 where somebody must then do two tasks. It gains 15% with slow workers and loses 45% without, so it was not kept.
 
+## What a round costs
+
+`muster bench tasks` against `bench round`, with 6,000 workers and doubles, on three unpinned nodes of four processors each, at a load of about 25.
+Two runs each, in turn:
+
+| Merges | Tasks, median ms | Barrier, median ms | Ratio | The nodes' CPU for a round, ms |
+|---|---|---|---|---|
+| 4 KiB | 94, 87 | 107, 104 | 0.9 | 765, 657 against 953, 875 |
+| 32 KiB, the workers' young generation at 4 GiB | 230, 244 | 181, 196 | 1.3 | 1,619, 1,683 against 1,468, 1,749 |
+
+- With the bench's usual 1 GiB, one run at 32 KiB had a median of 354 ms and a p99 of 1.9 s. A task must copy its arrays, since its body may change them,
+  so one process holds 384 MB of copies through a round, and its collector stalls. With a second copy for the call, the median was 1.4 to 3.5 s.
+- The read was a third round trip, and a profile was mostly sockets. Sending the value with the news that all is done took the nodes' CPU for a round of 2,000 workers from 1.2
+  times a barrier's to about 1.1, and the workers' from 1.4 to 1.2. The load was 65 to 100, so the times say nothing.
+- At 32 KiB, staging a node's 16 MB of totals takes 60 to 100 ms after its last attempt, on one thread. Encoding on all relays, or sending the cold keys
+  early, has not been tried.
+- A worker could begin last round's task without waiting for its claim. That saves a trip only for tasks of a few milliseconds, and runs bodies for sets that are over, so it was not built.
+
 ## Tasks that stay with their data
 
 Over 100 levels, each of 32 workers touched 61 of 64 shards. Now a claim names the tasks that its loop did in the last set of that size. The client
