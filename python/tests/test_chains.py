@@ -179,3 +179,25 @@ def test_a_chain_needs_a_name_program_order_and_a_call(ada, client):
         play(ada.step("key"))
     with pytest.raises(RuntimeError, match="at least one call"), ada.chain():
         pass
+
+
+def test_a_party_whose_chain_reached_its_wait_limit_goes_on_from_that_wait(run, client):
+    def rest(worker):
+        with worker.chain() as chain:
+            chain.barrier("step", 2).wait_as(0, 0)
+            total = chain.counter("sum").add()
+        return total.result()
+
+    def whole(worker):
+        with worker.chain() as chain:
+            chain.counter("sum").add(5)
+            chain.barrier("step", 2).wait_as(0, 0)
+            chain.counter("sum").add()
+
+    for first_run in (True, False):
+        with muster.Client(namespace=run, name="bob") as bob:
+            with fails_with(ChainBrokenError, Status.WAIT_LIMIT):
+                whole(bob.with_wait_limit(0.01) if first_run else bob)
+            client.barrier("step", 2).wait_as(1, 0)
+            assert rest(bob) == 6
+    assert client.counter("sum").get() == 6
