@@ -271,8 +271,8 @@ final class Primary {
                 more = totals.takeNext(run, idle);
             }
             if (!run.isEmpty()) {
+                lastTotalsIndex = group.replica.log().lastIndex() + 1; // First, as a large run is proposed at once.
                 held.add(run.array(), 0, run.size());
-                lastTotalsIndex = group.replica.log().lastIndex() + 1;
             }
             wanted -= run.size();
         }
