@@ -82,3 +82,24 @@ A review found three bugs that no seed had, as the simulator's values are small 
 - A rerun worker that made no small calls was never noticed, and had the other members sent back in every round.
 
 Two runs of one worker that keep in step can still have the other members of their combined call sent back up to three times.
+
+## Cohorts
+
+Nineteen bugs were planted, one at a time, in shared operations, named clients' tables and the holding of totals. Each met the
+unit tests and stories of those paths. Nine survived those, and now have a test each. Only the two marked * also met 150 seeds.
+
+| Bug | Caught by |
+|---|---|
+| A call takes the origin or the fingerprint of the one before, or an earlier operation (three bugs) | `EnvelopeWriterTest` |
+| A call after a copied run shares an operation | At first nothing; now `EnvelopeWriterTest` |
+| Retries share an operation * | At first only seed 79; now `EnvelopeWriterTest` |
+| A checkpoint keeps records, or their shared results (two bugs) | `PositionalClientTest`, `PositionsTest` |
+| A split leaves a client's records behind * | At first only seeds; now `PositionalClientTest` |
+| A closed worker is waited for; a chain with a short limit is held; a miss does not halve the patience | `CohortStoriesTest` |
+| A wait that was given up is waited for; a contribution with a short limit is held | At first nothing; now `CohortStoriesTest` |
+| A primary never loses patience, or never logs a late fleet's totals (two bugs) | `FleetTotalsTest` |
+| A node or a primary holds without bound; relays are not woken; a primary does not count workers | At first nothing; now `HoldingTest` |
+
+A review found one real fault. A call may add twice its size without being charged, since its place in the log pays for that,
+but a call that shares an operation has almost no place there. A thousand equal puts of 100 KB made 135 KB of log and 100 MB of
+state, of which 391 bytes were charged. Only operations of up to 256 bytes are shared now.

@@ -6,6 +6,7 @@ import io.muster.protocol.Position;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -13,6 +14,16 @@ class PositionalClientTest {
     private final ResultPool results = new ResultPool();
     private final Client client = new PositionalClient(new byte[] {1}, results);
     private final CallRecord record = new CallRecord();
+
+    @Test
+    void recordsThatASplitTakesAreGone() {
+        record.sequence = Position.LIMIT;
+        record.set(CallRecord.LONG, 1);
+        client.addRecord(record);
+
+        assertThat(client.takeRecords()).hasSize(CallRecord.CELLS);
+        assertThat(client.findRecord(Position.LIMIT, record)).isFalse();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 20, 768, 769, 100_000})

@@ -3,6 +3,8 @@ package io.muster.node.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.node.PathCounters;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -49,6 +51,33 @@ class EnvelopeWriterTest {
     void equalCallsThatAddMuchTakeTheirWholePlaceInTheLog() {
         EnvelopeWriter.Call large = add(1, 0, 0, new byte[1000]);
         assertThat(write(List.of(large, large))).hasSize(2 * write(List.of(large)).length);
+    }
+
+    @Test
+    void aCallAfterACopiedRunDoesNotTakeThatRunsOperation() {
+        EnvelopeWriter out = new EnvelopeWriter(0);
+        out.add(add(1, 0, 0, 1));
+        out.addRun(new ByteReader(write(List.of(add(2, 0, 0, 2)))));
+        out.add(add(3, 0, 0, 1));
+        assertThat(out.take()).endsWith(write(List.of(add(3, 0, 0, 1))));
+    }
+
+    /** A primary drops the retries that have a record, and logs each of the others after any call. */
+    @Test
+    void equalRetriesCanEachLeaveTheirRun() {
+        CallBatches batches = new CallBatches(0, new PathCounters());
+        List<EnvelopeWriter.Call> retries = List.of(add(1, 0, 0, 1), add(2, 0, 0, 1));
+        ByteWriter apart = new ByteWriter();
+        for (EnvelopeWriter.Call retry : retries) {
+            PendingCall call = new PendingCall();
+            call.tag = retry.tag();
+            call.bytes = retry.bytes();
+            call.headerLength = retry.operationStart();
+            call.length = retry.end();
+            batches.add(call, true);
+            apart.raw(write(List.of(retry)));
+        }
+        assertThat(batches.take().getFirst().bytes()).isEqualTo(apart.toArray());
     }
 
     @Test

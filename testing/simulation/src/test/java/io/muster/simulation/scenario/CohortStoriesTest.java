@@ -58,6 +58,26 @@ class CohortStoriesTest extends CombiningStory {
     }
 
     @Test
+    void aContributionsShortWaitLimitIsNotPutOff() {
+        Muster hasty = workers.getFirst().withWaitLimit(Duration.ofMillis(5));
+        CompletableFuture<long[]> total = hasty.allreduce("sums", WORKERS).reduceAsync(0, 0, ONES);
+        within(20 * MILLISECOND, total::isCompletedExceptionally);
+    }
+
+    @Test
+    void aWaitThatWasGivenUpIsNotWaitedForInTheNextRound() {
+        Muster hasty = namedOn(b, WORKERS).muster().withWaitLimit(Duration.ofMillis(5));
+        CompletableFuture<?> wait = hasty.barrier("step", WORKERS).awaitAsync();
+        within(100 * MILLISECOND, wait::isCompletedExceptionally);
+        assertAllRead(comeSlowly(workers), 2 * WORKERS);
+        world.runFor(400 * MILLISECOND);
+
+        long totals = counted(COMBINED_CALLS_SENT);
+        comeSlowly(workers);
+        assertThat(counted(COMBINED_CALLS_SENT) - totals).isEqualTo(1);
+    }
+
+    @Test
     void aWorkerThatHasClosedIsNotWaitedFor() {
         workers.getLast().close();
         comeSlowly(workers.subList(0, WORKERS - 1));

@@ -1,0 +1,75 @@
+package io.muster.node.combine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** When a home node and a primary stop holding a round's totals. */
+class HoldingTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final long ROUND = 10_000 * MILLISECOND;
+    private static final long GAP = 100 * MILLISECOND;
+    private static final int FLEET = 100;
+
+    @Test
+    void workersThatKeepTricklingInDoNotHoldATotalForLong() {
+        Cohort cohort = released(FLEET);
+        long now = ROUND;
+        while (cohort.nanosLeft(ROUND, now) > 0) {
+            now += GAP;
+            cohort.countBack(1, now, ROUND);
+        }
+        assertThat(now - ROUND).isEqualTo(Cohort.MOST_HELD_NANOS);
+    }
+
+    @Test
+    void theLastWorkerWakesTheRelaysThatItDoesNotUse() {
+        Cohorts cohorts = new HomeCombiner(() -> ROUND, Long.MAX_VALUE).cohorts;
+        AtomicInteger wakes = new AtomicInteger();
+        cohorts.wakeWith(wakes::incrementAndGet);
+        Cohort cohort = released(2);
+
+        cohorts.countBack(cohort, 1);
+        assertThat(wakes).hasValue(0);
+        cohorts.countBack(cohort, 1);
+        assertThat(wakes).hasValue(1);
+    }
+
+    @Test
+    void aPrimaryWaitsUntilTheWholeFleetHasSentItsTotals() {
+        Turnout turnout = afterARound();
+        for (int node = 0; node < FLEET; node++) {
+            turnout.count(node, new FleetShare(2, 1, FLEET), ROUND);
+            assertThat(turnout.awaitsNodes(ROUND)).isEqualTo(node < FLEET - 1);
+        }
+    }
+
+    @Test
+    void nodesThatKeepTricklingInDoNotHoldATotalUntilItIsTakenForLost() {
+        Turnout turnout = afterARound();
+        int node = 0;
+        do {
+            turnout.count(node, new FleetShare(2, 1, FLEET), ROUND + node * GAP);
+            node++;
+        } while (turnout.awaitsNodes(ROUND + node * GAP));
+        assertThat(node * GAP).isEqualTo(2000 * MILLISECOND);
+    }
+
+    private static Cohort released(int workers) {
+        Cohort cohort = new Cohort(workers, 0);
+        for (int worker = 0; worker < workers; worker++) {
+            cohort.join();
+        }
+        cohort.release(ROUND);
+        return cohort;
+    }
+
+    private static Turnout afterARound() {
+        Turnout turnout = new Turnout();
+        for (int node = 0; node < FLEET; node++) {
+            turnout.count(node, new FleetShare(1, 1, FLEET), 0);
+        }
+        return turnout;
+    }
+}
