@@ -9,6 +9,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,24 @@ class StagingTest {
         assertThat(apply(ticket)).isNull();
         assertThat(replica.counter(NAME)).isEqualTo(6L);
         assertThat(replica.state.objectCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aDeletedSetIsNeverBegunAgainAndCommitsNoBatch() {
+        Object[] grant = {2, 7, true, 3, "ada", 1000, 1, false, null};
+        assertThat(callSet(replica, 1, "grant", grant)).isNotInstanceOf(Status.class);
+        assertThat(callSet(replica, 2, "delete")).isEqualTo(true);
+
+        for (Replica each : List.of(replica.restored(), replica)) {
+            assertThat(callSet(each, 3, "delete")).isEqualTo(false);
+            assertThat(callSet(each, 4, "grant", grant)).isEqualTo(Status.DELETED);
+            assertThat(callSet(each, 5, "decide", 2, BATCH, new long[] {0}, new long[] {0, 1, 1}, 0))
+                    .isEqualTo(Status.DELETED);
+        }
+    }
+
+    private static Object callSet(Replica group, long sequence, String method, Object... arguments) {
+        return group.call(Caller.named("node", sequence).call("tasks", "level", method, arguments));
     }
 
     @Test
