@@ -49,7 +49,7 @@ public enum Status {
     PARKED(67, Outcome.SEND_AGAIN),
     /** Between nodes only: a member of a combined call has not run, and its client must send it again. */
     RESEND(68, Outcome.SEND_AGAIN),
-    /** Between nodes only: the same, when the call or another member would fail, so that it must not be combined. */
+    /** Between nodes only: the same, when it must not be combined. A node's total that gets this is sent again by itself. */
     RESEND_ALONE(69, Outcome.SEND_AGAIN),
     /** Between nodes only: the answer that follows is from the call's record, though it was sent as new. */
     REPEATED(70, Outcome.SEND_AGAIN);

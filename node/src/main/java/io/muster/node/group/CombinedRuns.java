@@ -17,7 +17,7 @@ import java.util.List;
 /** Applies combined calls, and tells the senders and members of one that does not run what to do. */
 final class CombinedRuns {
     private static final byte[] SETTLED = Values.result(null);
-    private static final byte[] LATER = Status.LATER.result("the combined call must come again, by itself");
+    private static final byte[] LATER = Status.LATER.result("the combined call has been put off");
     private static final byte[] RESEND = Status.RESEND.result("");
     private static final byte[] RESEND_ALONE = Status.RESEND_ALONE.result("");
 
@@ -35,7 +35,8 @@ final class CombinedRuns {
         Combined outcome = state.applyCombined(members, call.total(), full, replies);
         // Each sender still has its own part, so only the part that is at fault need go back to its clients.
         if (outcome == Combined.PUT_OFF || (outcome != Combined.RAN && call.hasSeveralSenders())) {
-            call.forEachSender((origin, tag) -> replies.send(origin, tag, LATER));
+            byte[] recall = outcome == Combined.PUT_OFF ? LATER : RESEND_ALONE;
+            call.forEachSender((origin, tag) -> replies.send(origin, tag, recall));
             return 0;
         }
         if (outcome != Combined.RAN) {

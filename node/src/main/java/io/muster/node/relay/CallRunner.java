@@ -109,6 +109,10 @@ final class CallRunner {
         }
         Status status = Status.of(bytes[offset]);
         budget.count(status);
+        if (call.form == Form.COMBINED && status == Status.RESEND_ALONE) {
+            sender.sendApart(call);
+            return;
+        }
         if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
             return;

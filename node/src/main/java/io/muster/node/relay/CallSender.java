@@ -99,6 +99,11 @@ final class CallSender {
         call.deferred = urgent = true;
     }
 
+    /** The total was in a sum that some part spoiled. It goes as a second copy, which nobody adds up, or the next sum would be spoiled too. */
+    void sendApart(PendingCall total) {
+        send(total, true);
+    }
+
     /** Its result is asked for again once its client has room. */
     void putOffResult(PendingCall call) {
         call.deferred = urgent = true;

@@ -132,6 +132,31 @@ class CombiningStoriesTest extends CombiningStory {
     }
 
     @Test
+    void thePartsOfASumThatACopySpoiledAreNotAddedUpAgain() {
+        SimulatedClient firstRun = named("worker-0");
+        assertAllSucceed(List.of(merge(firstRun, 0, 0)));
+        firstRun.kill();
+        SimulatedClient rerun = named("worker-0");
+        SimulatedClient other = named("worker-1", e);
+
+        Cut totals = network.hold(oneWay(d, a).or(oneWay(e, a)));
+        List<Answer> merges = List.of(merge(rerun, 0, 0), merge(other, 1, 0));
+        world.runFor(10 * MILLISECOND);
+        Cut verdicts = network.hold(oneWay(a, d).or(oneWay(a, e)));
+        totals.heal();
+        world.runFor(10 * MILLISECOND);
+        Cut secondCopies = network.hold(oneWay(d, a).or(oneWay(e, a)));
+        verdicts.heal();
+        world.runFor(70 * MILLISECOND);
+        secondCopies.heal();
+
+        assertAllSucceed(merges);
+        assertThat(counted(COMBINED_CALLS_ADDED_AT_PRIMARY)).isEqualTo(1);
+        assertThat(counted(COMBINED_CALLS_RESENT)).isEqualTo(2);
+        assertReturns(send(TOTAL), times(2));
+    }
+
+    @Test
     void exactlyTheMembersThatFitSucceed() {
         long[] nearlyFull = times(0).elements();
         nearlyFull[0] = Long.MIN_VALUE - times(2).elements()[0];
@@ -243,8 +268,12 @@ class CombiningStoriesTest extends CombiningStory {
     }
 
     private SimulatedClient named(String name) {
+        return named(name, d);
+    }
+
+    private SimulatedClient named(String name, Machine home) {
         SimulatedClient run = cluster.connect(
-                name, cluster.builder().addresses(d.address()).pinned().clientName(name), null);
+                name, cluster.builder().addresses(home.address()).pinned().clientName(name), null);
         resultOf(run.follow(run.muster().ready()));
         return run;
     }
