@@ -34,7 +34,7 @@ def release(client):
     client.barrier("step", 2).wait()
 
 
-def test_s1_a_chain_runs_in_order_and_has_the_numbers_of_its_calls(run, ada, client):
+def test_a_chain_runs_in_order_and_has_the_numbers_of_its_calls(run, ada, client):
     with ThreadPoolExecutor() as pool:
         played = pool.submit(play, ada)
         until_waiting(client)
@@ -47,7 +47,7 @@ def test_s1_a_chain_runs_in_order_and_has_the_numbers_of_its_calls(run, ada, cli
         assert rerun.counter("sum").add() == 106
 
 
-def test_s1_a_chain_breaks_at_the_same_call_in_every_run(run):
+def test_a_chain_breaks_at_the_same_call_in_every_run(run):
     for _ in range(2):
         with muster.Client(namespace=run, name="bob") as bob:
             with pytest.raises(ChainBrokenError) as caught, bob.with_wait_limit(0.01).chain() as chain:  # noqa: PT012
@@ -70,7 +70,7 @@ def test_a_chain_whose_first_call_fails_did_not_happen(ada, client):
     assert client.barrier("step", 2).status()["waiting"] == 0
 
 
-def test_s1_after_a_deadline_only_the_whole_chain_goes_on(ada, client):
+def test_after_a_deadline_only_the_whole_chain_goes_on(ada, client):
     ada.ready()
     with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
         play(ada.with_deadline(0.3))
@@ -81,7 +81,7 @@ def test_s1_after_a_deadline_only_the_whole_chain_goes_on(ada, client):
     assert play(ada) == [5, 0, 105]
 
 
-def test_e1_a_chain_whose_replies_are_lost_runs_once(run, client, proxy):
+def test_a_chain_whose_replies_are_lost_runs_once(run, client, proxy):
     with (
         muster.Client(proxy.address, namespace=run, name="ada", nodes="only-given") as ada,
         ThreadPoolExecutor() as pool,
@@ -162,7 +162,7 @@ def test_a_chain_that_is_misused_or_too_large_is_not_sent_and_takes_no_numbers(r
     assert ada.with_sequence(1).counter("sum").add() == 1
 
 
-def test_o2_the_longest_chain_gets_through_with_a_large_value(ada):
+def test_the_longest_chain_gets_through_with_a_large_value(ada):
     value = bytes(15 << 20)
     with ada.chain() as chain:
         chain.value("model").set(value)

@@ -96,7 +96,7 @@ def test_an_interrupt_as_a_call_ends_leaves_the_client_usable(client):
     assert client.counter("c").add() == 2
 
 
-def test_s2_forked_children_share_no_socket_or_id(run):
+def test_forked_children_share_no_socket_or_id(run):
     program = f"""
 import multiprocessing, muster
 client = muster.Client(namespace={run!r})
@@ -120,7 +120,7 @@ assert named.counter("n").add() == 2
     output_of(python("-c", program))
 
 
-def test_s2_after_a_jump_of_the_wall_clock_a_dead_connections_id_is_not_used(proxy, run, monkeypatch):
+def test_after_a_jump_of_the_wall_clock_a_dead_connections_id_is_not_used(proxy, run, monkeypatch):
     with muster.Client(proxy.address, nodes="only-given", namespace=run) as client:
         client.counter("c").add()
         proxy.lose_replies = True
@@ -168,7 +168,7 @@ def test_a_take_cancelled_at_any_moment_loses_no_item(client, run, name):
     assert asyncio.run(take_all()) == list(range(100))
 
 
-def test_s1_a_named_worker_survives_being_killed_rerun_and_duplicated(client, run):
+def test_a_named_worker_survives_being_killed_rerun_and_duplicated(client, run):
     batches = 2000
 
     def invoke(task):

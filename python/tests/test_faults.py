@@ -13,7 +13,7 @@ from proxy import Proxy
 
 import muster
 from muster import DidNotHappenError, OutcomeUnknownError, Status
-from muster._engine import homecoming
+from muster._engine import failback
 from muster._wire import frames
 
 
@@ -22,7 +22,7 @@ def through(proxy, run, **settings):
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda fault: fault.name)
-def test_e1_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, fault):
+def test_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, fault):
     primary = doomed_cluster.primary_of("c")
     results, stop = [], threading.Event()
 
@@ -65,7 +65,7 @@ def test_e1_losing_the_primary_under_load_doubles_no_increment(doomed_cluster, f
 
 
 @pytest.mark.parametrize("ending", ["cut", "garbage"])
-def test_e1_a_call_whose_reply_was_lost_returns_its_original_result(client, proxy, run, ending):
+def test_a_call_whose_reply_was_lost_returns_its_original_result(client, proxy, run, ending):
     with through(proxy, run) as worker, ThreadPoolExecutor(1) as pool:
         worker.ready()
         proxy.lose_replies = True
@@ -191,7 +191,7 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
 
 
 def test_a_client_goes_back_to_the_node_that_it_had_to_leave(cluster, run, monkeypatch):
-    monkeypatch.setattr(homecoming, "_FIRST_WAIT", 0.5)
+    monkeypatch.setattr(failback, "_FIRST_WAIT", 0.5)
     with (
         Proxy(cluster.nodes[0]) as one,
         Proxy(cluster.nodes[1]) as other,

@@ -62,7 +62,7 @@ def test_every_method(client):
     use_every_method(client)
 
 
-def test_s1_a_java_worker_rerun_in_python_makes_the_same_calls(cluster, run):
+def test_a_java_worker_rerun_in_python_makes_the_same_calls(cluster, run):
     java(ROOT / "python/tests/EveryMethod.java", cluster.nodes[0], run)
     with muster.Client(namespace=run, name="replayed") as client:
         use_every_method(client)

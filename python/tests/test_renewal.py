@@ -35,7 +35,7 @@ def test_a_fast_client_moves_once_for_short_waits_and_for_every_long_one(monkeyp
     assert len(seconds_of_moves(400, 20, 60)) == 3
 
 
-def test_e5_a_long_wait_moves_the_client_and_still_arrives_once(proxy, run, monkeypatch):
+def test_a_long_wait_moves_the_client_and_still_arrives_once(proxy, run, monkeypatch):
     monkeypatch.setattr(renewal, "_PATIENCE", 0.01)
 
     async def main():

@@ -127,7 +127,7 @@ def test_the_client_follows(trace, monkeypatch):
             client = ScriptedClient("a:1,b:1,c:1", name=second, nodes="only-given")
             node = client._session.driver()
         elif first == "cancel":
-            node.engine.ledger.give_up(named[second])
+            node.engine.tracker.give_up(named[second])
         elif first == "break":
             node.engine.home.failed(node.connections[-1], "connection reset", 0)
         elif first == "close":

@@ -78,7 +78,7 @@ class Links:
         """A read that its own client's later change overtook would be answered as a rerun's, from the past."""
         is_changed: dict[str, bool] = {}
         for place, link in enumerate(self._links):
-            changes = link.nature not in READS
+            changes = link.effect not in READS
             before = self._links[place - 1]
             if place and (not before.beside_next or is_changed.get(link.object_name, changes) != changes):
                 before.beside_next = False

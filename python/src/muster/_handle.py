@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from functools import wraps
 
-from ._engine.nature import nature_of
+from ._engine.effect import effect_of
 from ._engine.request import Kind, Options, Request
 from ._typing import TYPE_CHECKING, Any, Callable, Generic, Protocol, TypeVar, cast
 from ._wire import frames
@@ -78,7 +78,7 @@ class Target(Handle[Form]):
         options = self._options if limit is None else with_wait_limit(self._options, limit)
         request: Request[Any] = Request(kind, options, frames.operation(self._target, method, arguments), self._system)
         request.object_name = self.name
-        request.nature = nature_of(self.type, method, arguments, kind == "read")
+        request.effect = effect_of(self.type, method, arguments, kind == "read")
         return request
 
 

@@ -33,7 +33,7 @@ class Loop:
         self.worker = worker
         self._session = session
         self._pid = os.getpid()
-        self._program = session.driver().engine.ledger.program
+        self._program = session.driver().engine.tracker.program
         self._scope = self._program.begin_tasks()
         self._renewals = session.renewals(blocking)
         self._renewals.add(worker)

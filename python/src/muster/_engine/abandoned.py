@@ -7,7 +7,7 @@ from collections import deque
 from .._errors import Status
 from .._wire import frames
 from .calls import Call
-from .nature import takes
+from .effect import takes
 from .request import Options, Request
 
 
@@ -50,7 +50,7 @@ class AbandonedWaits:
                 self._remove(call)
                 if not call.result.status and takes(call.operation):
                     target, _ = frames.split(call.operation)
-                    method = "release" if call.nature == "acquire" else "put"
+                    method = "release" if call.effect == "acquire" else "put"
                     operation = frames.operation(target, method, (call.result.value,))
                     undoing.append(Call("generated", Request("change", Options(), operation)))
         return undoing

@@ -8,7 +8,7 @@ from collections import OrderedDict
 from .._typing import Any, Literal
 from .._wire import frames
 from .._wire.primitives import varint
-from .nature import takes
+from .effect import takes
 from .progress import ChainProgress
 from .request import Identity, Request
 from .timing import NEVER
@@ -85,7 +85,7 @@ class Call:
         self.kind = request.kind
         self.operation = request.operation
         self.object_name = request.object_name
-        self.nature = request.nature
+        self.effect = request.effect
         #: A chain is one call with several positions. It is always sent without the operations that have succeeded.
         self.links = request.links
         self.progress = ChainProgress([link.beside_next for link in self.links]) if self.links else None
@@ -114,7 +114,7 @@ class Call:
 
     def is_repeatable(self) -> bool:
         """Whether making it twice is the same as making it once."""
-        return self.nature in ("watch", "named arrival")
+        return self.effect in ("watch", "named arrival")
 
     def is_repeated_by(self, request: Request[Any]) -> bool:
         operations = [[link.operation for link in links] for links in (self.links, request.links)]

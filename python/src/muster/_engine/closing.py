@@ -6,7 +6,7 @@ from .._errors import FIRST_UNKNOWN, MusterError, OutcomeUnknownError, Status
 from .._wire.frames import Result
 from .abandoned import AbandonedWaits
 from .calls import Call, Calls
-from .nature import takes
+from .effect import takes
 from .timing import NEVER
 
 #: Enough for a failover. After it, an unnamed client's waits lapse by themselves.

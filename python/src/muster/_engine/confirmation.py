@@ -8,7 +8,7 @@ from .._wire import frames, values
 from .._wire.frames import Result
 from .._wire.primitives import Reader
 from .calls import Call
-from .nature import ON_LEASE
+from .effect import ON_LEASE
 from .request import Options, Request
 
 #: Renewing for this long asks whether a lease that has no time to live is still held.
@@ -18,23 +18,23 @@ _LONGEST_TTL_MILLIS = 1 << 40
 def is_needed(call: Call, result: Result) -> bool:
     """For a replayed call on a lease, also if its record has gone, and for a resumed wait whose result may be old."""
     if result.status in (Status.SUPERSEDED, Status.EXPIRED):
-        return call.identity == "program order" and call.current().nature in ON_LEASE
+        return call.identity == "program order" and call.current().effect in ON_LEASE
     if result.status or not call.resumed:
         return result.status is Status.CONFIRM
-    return call.nature == "acquire" or (call.nature == "arrival" and call.retry)
+    return call.effect == "acquire" or (call.effect == "arrival" and call.retry)
 
 
 def question(call: Call, old: Result) -> Call:
     link = call.current()
     target, arguments = frames.split(link.operation)
     request: Request[Any] = Request("change", Options(), link.operation)
-    if link.nature == "arrival":
+    if link.effect == "arrival":
         request.operation = frames.operation(target, "status", ())
         return Call("none", request)
-    if link.nature == "acquire" and old.status is Status.CONFIRM:
+    if link.effect == "acquire" and old.status is Status.CONFIRM:
         request.kind = "wait"
         request.operation = frames.operation(target, "reacquire", (int(old.value),)) + arguments
-    elif link.nature == "acquire":
+    elif link.effect == "acquire":
         reader = Reader(arguments + values.encode([None]))
         ttl = [values.read(reader, None) for _ in range(2)][1]
         request.operation = frames.operation(target, "renew", (old.value, ttl or _LONGEST_TTL_MILLIS))
@@ -45,17 +45,17 @@ def question(call: Call, old: Result) -> Call:
 
 def verdict(call: Call, old: Result, answer: Result) -> Result | None:
     """What the call comes to, or None if it must be made afresh."""
-    nature = call.current().nature
+    effect = call.current().effect
     if answer.status and call.links:  # Another run may have made the calls that follow.
         return Result(Status.NO_ANSWER, f"a lease could not be confirmed: {answer.value}")
     if answer.status:
-        call.in_doubt = nature != "acquire" or old.status is not Status.CONFIRM
+        call.in_doubt = effect != "acquire" or old.status is not Status.CONFIRM
         return answer
     if old.status is Status.CONFIRM:
-        return Result(Status.OK, old.value == "true") if nature == "release" else answer
-    if nature in ON_LEASE:
+        return Result(Status.OK, old.value == "true") if effect == "release" else answer
+    if effect in ON_LEASE:
         return answer
-    if nature == "acquire":
+    if effect == "acquire":
         return old if answer.value else None
     if answer.incarnation == old.incarnation and answer.value["round"] > old.value:
         return old

@@ -9,12 +9,12 @@ from .._wire.frames import Result
 from .calls import Call, Calls, GeneratedId
 from .channel import Channel
 from .home import Home
-from .ledger import USUAL_DEADLINE, Ledger
 from .receipts import LEAST_BYTES, Receipts
 from .renewal import Renewal
 from .request import Options, Request
 from .settings import Settings
 from .timing import NEVER, backoff, nonce
+from .tracker import USUAL_DEADLINE, RequestTracker
 
 #: Cluster time that is older than this is refreshed before it stamps a call.
 STAMP_LIFE = 5.0
@@ -29,7 +29,7 @@ class Engine:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.calls = Calls()
-        self.ledger = Ledger(settings, self.calls)
+        self.tracker = RequestTracker(settings, self.calls)
         self.home = Home(self)
         #: When `advance` must next be called, if nothing happens before.
         self.due = NEVER
@@ -44,15 +44,15 @@ class Engine:
         self._sending_on: Channel | None = None
         self._renewal = Renewal()
         self._receipts = Receipts(self.calls)
-        self._closing = self.ledger.closing
+        self._closing = self.tracker.closing
         self._closers: list[Request[Any]] = []
 
     def successor(self) -> Engine:
         """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
         engine = Engine(self.settings._replace(cluster_id=self.home.cluster_id, namespace=self._namespace))
         engine.refusal = _CLOSED if self.is_closing() else self.refusal
-        engine.ledger.program.inherited = True
-        engine.ledger.left_in_doubt = self.ledger.left_in_doubt
+        engine.tracker.program.inherited = True
+        engine.tracker.left_in_doubt = self.tracker.left_in_doubt
         return engine
 
     def submit(self, request: Request[Any], now: float) -> None:
@@ -63,7 +63,7 @@ class Engine:
             find = frames.operation(frames.target(*NAMESPACES), "resolve", (self.settings.namespace_name,))
             self._namespace_lookup = Call("none", Request("unrecorded", Options(), find, system=True))
             self.calls.add(self._namespace_lookup)
-        self.ledger.begin(request, now)
+        self.tracker.begin(request, now)
 
     def doubt_connection(self) -> None:
         """No new call takes the connection's id until the node has been heard from again."""
@@ -78,7 +78,7 @@ class Engine:
     def begin_closing(self, now: float) -> None:
         """It goes on while calls are being withdrawn. A request of the kind "closed" waits for that."""
         if self.refusal is None and not self._closing.has_begun:
-            self.ledger.close(now)
+            self.tracker.close(now)
 
     def is_closing(self) -> bool:
         return self.refusal is None and self._closing.has_begun
@@ -89,22 +89,22 @@ class Engine:
         self.refuse_all(_CLOSED.status, _CLOSED.value)
 
     def fail_all(self, why: str) -> None:
-        for request in self.ledger.unfinished():
-            self.ledger.fail(request, why)
+        for request in self.tracker.unfinished():
+            self.tracker.fail(request, why)
 
     def refuse_all(self, status: Status, message: str) -> None:
         """Ends the client. None of its unfinished requests may have been sent."""
         self.refusal = Result(status, message)
         self.due = NEVER
         self.held_back = False
-        in_doubt = self.ledger.left_in_doubt
-        for request in self.ledger.unfinished():
-            self.ledger.give_up(request)
-            self.ledger.finish(request, None, DidNotHappenError(status, message))
-        self.ledger.left_in_doubt = in_doubt
+        in_doubt = self.tracker.left_in_doubt
+        for request in self.tracker.unfinished():
+            self.tracker.give_up(request)
+            self.tracker.finish(request, None, DidNotHappenError(status, message))
+        self.tracker.left_in_doubt = in_doubt
         self.home.close()
         while self._closers:
-            self.ledger.finish(self._closers.pop(), None, None)
+            self.tracker.finish(self._closers.pop(), None, None)
 
     def part_replied(self, request_id: int, place: int, result: Result, now: float) -> None:
         call = self.calls.by_request_id.get(request_id)
@@ -127,7 +127,7 @@ class Engine:
         elif not (call.withdrawing and self._receipts.takes_answer(call)):
             if frame_bytes >= LEAST_BYTES and not result.status:
                 self._receipts.note(call, frame_bytes)
-            self.ledger.answered(call, result)
+            self.tracker.answered(call, result)
 
     def advance(self, now: float) -> None:
         """Does what is due, and moves the calls that can be sent into the current channel's output."""
@@ -143,7 +143,7 @@ class Engine:
             home.tick(now - self.due > _LATE, now)
         if now >= calls.due:
             for overdue in calls.review(now):
-                self.ledger.fail(overdue, f"the deadline passed ({home.describe()})")
+                self.tracker.fail(overdue, f"the deadline passed ({home.describe()})")
         due = home.maintain(bool(calls.by_request_id), now)
         channel = home.current
         if channel is not self._sending_on:
@@ -162,11 +162,11 @@ class Engine:
     def _submit_after_end(self, request: Request[Any]) -> None:
         if request.kind != "closed":
             refusal = self.refusal or _CLOSED
-            self.ledger.refuse(request, refusal.status, refusal.value)
+            self.tracker.refuse(request, refusal.status, refusal.value)
         elif self.is_closing():
             self._closers.append(request)
         else:
-            self.ledger.finish(request, None, None)
+            self.tracker.finish(request, None, None)
 
     def _found_namespace(self, result: Result) -> None:
         if result.status:
@@ -177,7 +177,7 @@ class Engine:
             self._namespace = result.value
 
     def _send_queued(self, channel: Channel, current_id: GeneratedId, now: float) -> None:
-        program, queued, bulk = self.ledger.program, self.calls.queued, self.calls.queued_bulk
+        program, queued, bulk = self.tracker.program, self.calls.queued, self.calls.queued_bulk
         while queued or (bulk and channel.has_room_for_bulk):
             call = next(iter(queued or bulk))
             if channel.is_congested():
@@ -207,10 +207,10 @@ class Engine:
     def _answer_locally(self, call: Call) -> bool:
         wanted = None if call.request is None else call.request.cluster_id
         if call.kind == "ready":
-            self.ledger.answered(call, Result(Status.OK, None))
+            self.tracker.answered(call, Result(Status.OK, None))
         elif wanted is not None and wanted != self.home.cluster_id:
             message = f"the namespace is in cluster {wanted}, not {self.home.cluster_id}"
-            self.ledger.answered(call, Result(Status.NO_NAMESPACE, message))
+            self.tracker.answered(call, Result(Status.NO_NAMESPACE, message))
         else:
             return False
         return True

@@ -7,7 +7,7 @@ from .._wire import frames
 from .addresses import Addresses
 from .calls import GeneratedId
 from .channel import Channel, Sender
-from .homecoming import Homecoming
+from .failback import Failback
 from .silence import Silence
 from .timing import NEVER, backoff, draw
 
@@ -41,7 +41,7 @@ class Home:
         self._attempts: list[Channel] = []
         self._sender = sender
         self._addresses = Addresses(sender.settings)
-        self._homecoming = Homecoming()
+        self._failback = Failback()
         self._foreign_welcome = ""
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
@@ -65,8 +65,8 @@ class Home:
             if now >= self._next_attempt_at:
                 self._attempt(now)
             due = min(due, self._next_attempt_at)
-        elif busy and not self._attempts and now >= self._homecoming.try_at:
-            self._open(self._homecoming.begin_try(now), now)
+        elif busy and not self._attempts and now >= self._failback.try_at:
+            self._open(self._failback.begin_try(now), now)
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
@@ -171,7 +171,7 @@ class Home:
         return due
 
     def _adopt(self, channel: Channel, now: float) -> None:
-        self._homecoming.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
+        self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
         self.close()
         self.current = channel

@@ -28,17 +28,17 @@ class Positions:
 
     def take(self, request: Request[Any]) -> tuple[bytes, int]:
         """The encoded position of the next call, and its repeat."""
-        sequence, ordinal, nature = self.sequence, self._ordinal, request.nature
+        sequence, ordinal, effect = self.sequence, self._ordinal, request.effect
         self._ordinal += ordinal > 0
         count = self.changes.get(request.object_name, 0)
-        if nature not in READS:
+        if effect not in READS:
             self.changes[request.object_name] = count + 1
             self.sequence += 1
             self._anchor_at(_hash_of_name(request.object_name) + count + 1 + self._branch)
             return frames.position(self.floor, sequence, ordinal, count + 1, 0, 0), 0
         repeat = self._reads[request.operation] = self._reads.get(request.operation, 0) + 1
         position = frames.position(self.floor, sequence, ordinal, count, repeat, self._anchor)
-        if nature in ("watch", "release"):
+        if effect in ("watch", "release"):
             self.waited_for(request.operation)
         return position, repeat
 

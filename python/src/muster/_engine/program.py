@@ -70,7 +70,7 @@ class ProgramOrder:
         """
         if not self._task_loops:
             return False
-        only_reads = not request.links and (request.kind == "read" or request.nature in ("read", "watch"))
+        only_reads = not request.links and (request.kind == "read" or request.effect in ("read", "watch"))
         loops = self._task_loops & request.loops
         if loops and not only_reads and self.name is not None and not any(loop.has_task for loop in loops):
             # The caller may be in the loop still, or may have left it by `break` and kept its iterator.
@@ -167,7 +167,7 @@ class ProgramOrder:
         calls = self._unsettled.values()
         if not calls or not all(call.found_no_room and call.kind != "checkpoint" and not call.links for call in calls):
             return
-        changes = [call.first_change for call in calls if call.nature not in READS]
+        changes = [call.first_change for call in calls if call.effect not in READS]
         first = self._positions.sequence - len(changes)
         if all(change >= first for change in changes):
             self._positions.sequence = first
@@ -187,7 +187,7 @@ class ProgramOrder:
         parts = request.links or (request,)
         for part in parts:
             # Nothing tells whether those changes were a first attempt, which is now repeated, or were setting up.
-            if part.object_name in (self._changed_before_resume or ()) and part.nature not in READS:
+            if part.object_name in (self._changed_before_resume or ()) and part.effect not in READS:
                 raise RuntimeError(
                     f"{part.object_name!r} was changed before the first resume, so this call may or may not repeat "
                     "that change: call resume before a worker's other calls"

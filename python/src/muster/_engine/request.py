@@ -6,7 +6,7 @@ from contextvars import ContextVar
 
 from .._errors import MusterError, Status
 from .._typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
-from .nature import Nature
+from .effect import MethodEffect
 from .timing import NEVER
 
 if TYPE_CHECKING:
@@ -38,12 +38,12 @@ class Options(NamedTuple):
 class Request(Generic[T]):
     """One use of a method, and in the end its outcome."""
 
-    #: The call that it began or resumed, which only the ledger looks at.
+    #: The call that it began or resumed, which only the tracker looks at.
     call: object = None
     #: The only cluster to which it may be sent.
     cluster_id: str | None = None
     object_name = ""
-    nature: Nature = "change"
+    effect: MethodEffect = "change"
     #: A chain's calls, in place of the one operation.
     links: tuple[Request[Any], ...] = ()
     #: In a chain: whether it runs side by side with the next.

@@ -99,7 +99,7 @@ class BlockingDriver(Driver):
 
     def _give_up(self, request: Request[Any]) -> None:
         if self.engine.refusal is None:
-            self.engine.ledger.give_up(request)
+            self.engine.tracker.give_up(request)
 
     def _wait(self, request: Request[Any]) -> None:
         with self._lock:
@@ -148,7 +148,7 @@ class BlockingDriver(Driver):
 
     def _wake(self) -> None:
         self._last_turn_at = monotonic()
-        finished = self.engine.ledger.finished
+        finished = self.engine.tracker.finished
         if self._followers:
             for request in finished:
                 if request in self._followers:
@@ -185,12 +185,12 @@ class BlockingDriver(Driver):
         self._races.clear()
         while self._links:
             self._links.popitem()[1].close()
-        if old.settings.client_name or old.ledger.abandoned or any(request.kind in WAITS for request in requests):
-            self.engine.ledger.left_in_doubt = True
+        if old.settings.client_name or old.tracker.abandoned or any(request.kind in WAITS for request in requests):
+            self.engine.tracker.left_in_doubt = True
             self.engine.refuse_all(Status.NOT_SENT, "an interrupt made the client lose its place: make a new one")
         for request in requests:
             request.call = None
             if not request.done:
                 request.finish(None, OutcomeUnknownError(Status.NO_ANSWER, "the client was interrupted"))
-        self.engine.ledger.finished += requests
+        self.engine.tracker.finished += requests
         self._wake()

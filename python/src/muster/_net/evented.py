@@ -47,7 +47,7 @@ class AsyncioDriver(Driver):
         except BaseException as error:
             if error is not request.error:
                 self._waiting.pop(request, None)
-                self.engine.ledger.give_up(request)
+                self.engine.tracker.give_up(request)
             raise
 
     def close(self) -> None:
@@ -120,7 +120,7 @@ class AsyncioDriver(Driver):
     def _turn(self) -> None:
         self._turn_is_coming = False
         self._advance()
-        finished = self.engine.ledger.finished
+        finished = self.engine.tracker.finished
         for request in finished:
             answered = self._waiting.pop(request, None)
             if answered is not None and not answered.done():

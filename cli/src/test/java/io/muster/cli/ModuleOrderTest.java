@@ -14,13 +14,17 @@ class ModuleOrderTest {
     @Test
     void aModuleDependsOnlyOnThoseListedBeforeIt() throws IOException {
         List<String> allowed = new ArrayList<>(List.of("parent"));
-        for (String module : find("<module>(.*?)</module>", Path.of("../pom.xml"))) {
+        for (String module : modules()) {
             allowed.add(Path.of(module).getFileName().toString());
             assertThat(find("<artifactId>muster-(.*?)</artifactId>", Path.of("..", module, "pom.xml")))
                     .as(module)
                     .isSubsetOf(allowed);
         }
         assertThat(allowed).contains("cli");
+    }
+
+    static List<String> modules() throws IOException {
+        return find("<module>(.*?)</module>", Path.of("../pom.xml"));
     }
 
     private static List<String> find(String regex, Path pom) throws IOException {

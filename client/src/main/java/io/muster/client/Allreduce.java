@@ -48,7 +48,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Object> reduceAsync(int party, long round, Object vector) {
-        return waitFor(Results::anything, "reduce", parties, party, round, how.wireName, vector);
+        return waitFor(Decoding::anything, "reduce", parties, party, round, how.wireName, vector);
     }
 
     /** Contributes without waiting. */
@@ -57,7 +57,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Void> contributeAsync(int party, long round, Object vector) {
-        return change(Results::nothing, "contribute", parties, party, round, how.wireName, vector);
+        return change(Decoding::nothing, "contribute", parties, party, round, how.wireName, vector);
     }
 
     /** Gives any value, and returns the values of all the parties in their order, once all have. */
@@ -66,7 +66,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<List<Object>> allgatherAsync(int party, long round, @Nullable Object value) {
-        return waitFor(Results::list, "allgather", parties, party, round, value);
+        return waitFor(Decoding::list, "allgather", parties, party, round, value);
     }
 
     /** Returns the root's value once all the parties have come. Only the root's is sent. */
@@ -76,8 +76,8 @@ public final class Allreduce extends SharedObject {
 
     public CompletableFuture<Object> broadcastAsync(int party, long round, int root, @Nullable Object value) {
         return party == root
-                ? waitFor(Results::anything, "broadcast", parties, party, round, root, value)
-                : waitFor(Results::anything, "broadcast", parties, party, round, root);
+                ? waitFor(Decoding::anything, "broadcast", parties, party, round, root, value)
+                : waitFor(Decoding::anything, "broadcast", parties, party, round, root);
     }
 
     /** Keeps the result of every round from this one on, for reruns, and forgets earlier ones. It only rises. */
@@ -86,7 +86,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Void> keepFromAsync(long round) {
-        return change(Results::nothing, "keep-from", round);
+        return change(Decoding::nothing, "keep-from", round);
     }
 
     /** Waits for a round's total, without contributing. It fails if the total is no longer kept. */
@@ -95,7 +95,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Object> totalAsync(long round) {
-        return waitFor(Results::anything, "total", round);
+        return waitFor(Decoding::anything, "total", round);
     }
 
     /** Returns {@code round}, {@code parties}, {@code waiting} and {@code missing} for the first unfinished round. */
@@ -104,7 +104,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Map<String, Object>> statusAsync() {
-        return read(Results::map, "status");
+        return read(Decoding::map, "status");
     }
 
     /** Fails every unfinished round, and every later one. Returns how many calls were waiting. */

@@ -1,6 +1,5 @@
 package io.muster.client;
 
-import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,7 @@ public final class Barrier extends SharedObject {
         return waitFor(Long.class::cast, "await", parties);
     }
 
-    /** Arrives anonymously, and withdraws after {@code limit} with a {@link DidNotHappenException} of {@link Status#WAIT_LIMIT}. */
+    /** Arrives anonymously, and withdraws after {@code limit} with a {@link DidNotHappenException} of {@code Status.WAIT_LIMIT}. */
     public long await(Duration limit) {
         return block(() -> awaitAsync(limit));
     }
@@ -118,10 +117,10 @@ public final class Barrier extends SharedObject {
     }
 
     public CompletableFuture<Map<String, Object>> statusAsync() {
-        return read(Results::map, "status");
+        return read(Decoding::map, "status");
     }
 
-    /** Wakes every waiter with {@link Status#ABORTED}, and returns how many there were. */
+    /** Wakes every waiter with {@code Status.ABORTED}, and returns how many there were. */
     public long abort() {
         return block(() -> abortAsync());
     }

@@ -36,7 +36,7 @@ public final class Counter extends SharedObject {
     }
 
     public CompletableFuture<Void> setAsync(long value) {
-        return change(Results::nothing, "set", value);
+        return change(Decoding::nothing, "set", value);
     }
 
     /** Sets the value and returns the old one. */

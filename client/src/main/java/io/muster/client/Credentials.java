@@ -1,6 +1,6 @@
 package io.muster.client;
 
-import io.muster.client.net.Tls;
+import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

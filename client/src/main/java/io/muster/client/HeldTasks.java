@@ -106,7 +106,7 @@ final class HeldTasks {
     }
 
     private Request<Object> request(Caller via, String method, Object... arguments) {
-        return via.request(Request.Kind.CHANGE, Results::anything, TaskCalls.TYPE, name, method, arguments)
+        return via.request(Request.Kind.CHANGE, Decoding::anything, TaskCalls.TYPE, name, method, arguments)
                 .outsideProgramOrder();
     }
 }

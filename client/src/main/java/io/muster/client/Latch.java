@@ -51,7 +51,7 @@ public final class Latch extends SharedObject {
     }
 
     public CompletableFuture<Void> awaitAsync() {
-        return waitFor(Results::nothing, "await");
+        return waitFor(Decoding::nothing, "await");
     }
 
     /** Waits up to {@code limit}, and says whether the latch opened. */

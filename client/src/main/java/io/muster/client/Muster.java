@@ -8,7 +8,7 @@ import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.Settings;
 import io.muster.client.net.SocketEnvironment;
-import io.muster.client.net.Tls;
+import io.muster.protocol.net.Tls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,7 +111,7 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<@Nullable Object> callAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.of(type, method), Results::anything, type, name, method, arguments));
+        return caller.submit(caller.request(Kind.of(type, method), Decoding::anything, type, name, method, arguments));
     }
 
     /** Calls a method that only reads, and keeps no record: it uses none of a named client's numbers. */
@@ -121,7 +121,7 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<@Nullable Object> readAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.UNRECORDED, Results::anything, type, name, method, arguments));
+        return caller.submit(caller.request(Kind.UNRECORDED, Decoding::anything, type, name, method, arguments));
     }
 
     /** Calls a method that may wait. It has no deadline unless one is asked for, and can be resumed like any wait. */
@@ -131,7 +131,7 @@ public final class Muster implements AutoCloseable {
 
     public CompletableFuture<@Nullable Object> awaitAsync(
             String type, String name, String method, @Nullable Object... arguments) {
-        return caller.submit(caller.request(Kind.WAIT, Results::anything, type, name, method, arguments));
+        return caller.submit(caller.request(Kind.WAIT, Decoding::anything, type, name, method, arguments));
     }
 
     /**
@@ -182,7 +182,7 @@ public final class Muster implements AutoCloseable {
     }
 
     public CompletableFuture<Void> checkpointAsync(byte[] state) {
-        return caller.submit(Request.checkpoint(caller.engine(), caller.options(), state, Results::nothing));
+        return caller.submit(Request.checkpoint(caller.engine(), caller.options(), state, Decoding::nothing));
     }
 
     /**
@@ -227,7 +227,7 @@ public final class Muster implements AutoCloseable {
 
     /** Connects if need be, and completes once the client has a node and has found its namespace. */
     public CompletableFuture<Void> ready() {
-        return caller.submit(Request.ready(caller.engine(), caller.options(), Results::nothing));
+        return caller.submit(Request.ready(caller.engine(), caller.options(), Decoding::nothing));
     }
 
     /** The id of the cluster that this client is bound to, once it knows one. */

@@ -1,7 +1,6 @@
 package io.muster.client;
 
 import io.muster.client.engine.Request.Kind;
-import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +17,7 @@ public final class Namespaces {
         this.caller = caller;
     }
 
-    /** Creates a namespace, or fails with {@link Status#FAILED} if the name is taken. */
+    /** Creates a namespace, or fails with {@code Status.FAILED} if the name is taken. */
     public Namespace create(String name) {
         return caller.block(() -> createAsync(name));
     }
@@ -162,7 +161,7 @@ public final class Namespaces {
     }
 
     private List<Namespace> namespaces(Object generations) {
-        return Results.map(generations).entrySet().stream()
+        return Decoding.map(generations).entrySet().stream()
                 .map(entry -> namespace(entry.getKey(), entry.getValue()))
                 .toList();
     }

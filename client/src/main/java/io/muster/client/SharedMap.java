@@ -26,7 +26,7 @@ public final class SharedMap extends SharedObject {
             Map<String, Object> entries, @Nullable String next) {
         private static Page of(Object result) {
             List<?> pair = (List<?>) result;
-            return new Page(Results.map(pair.get(0)), (String) pair.get(1));
+            return new Page(Decoding.map(pair.get(0)), (String) pair.get(1));
         }
     }
 
@@ -40,7 +40,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> getAsync(String key) {
-        return read(Results::anything, "get", key);
+        return read(Decoding::anything, "get", key);
     }
 
     /** Returns the key's vector of longs, or null. */
@@ -49,7 +49,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<long @Nullable []> getLongsAsync(String key) {
-        return read(Results.as(long[].class, key), "get", key);
+        return read(Decoding.as(long[].class, key), "get", key);
     }
 
     /** Returns the key's vector of doubles, or null. */
@@ -58,7 +58,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<double @Nullable []> getDoublesAsync(String key) {
-        return read(Results.as(double[].class, key), "get", key);
+        return read(Decoding.as(double[].class, key), "get", key);
     }
 
     /** Returns the key's array, of any type and shape, or null. */
@@ -67,7 +67,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<@Nullable NdArray> getArrayAsync(String key) {
-        return read(Results.array(key), "get", key);
+        return read(Decoding.array(key), "get", key);
     }
 
     /** Stores the value and returns the one that was there, or null. */
@@ -76,7 +76,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> putAsync(String key, Object value) {
-        return change(Results::anything, "put", key, value);
+        return change(Decoding::anything, "put", key, value);
     }
 
     /** Stores the value without fetching the old one, and says whether the key is new. */
@@ -94,7 +94,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> putIfAbsentAsync(String key, Object value) {
-        return change(Results::anything, "put-if-absent", key, value);
+        return change(Decoding::anything, "put-if-absent", key, value);
     }
 
     /** Removes the key and returns its value, or null. */
@@ -103,7 +103,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> removeAsync(String key) {
-        return change(Results::anything, "remove", key);
+        return change(Decoding::anything, "remove", key);
     }
 
     /** Stores the value if the key holds {@code expected}, and says whether it did. Null stands for an absent key. */
@@ -131,7 +131,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Map<String, Object>> allAsync() {
-        return read(Results::map, "all");
+        return read(Decoding::map, "all");
     }
 
     /** Returns up to {@code limit} entries. {@code after} is null at first, and then {@link Page#next()}. */
@@ -171,7 +171,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Void> mergeAsync(String key, Object value) {
-        return change(Results::nothing, "merge", key, value);
+        return change(Decoding::nothing, "merge", key, value);
     }
 
     /** Combines a number or a vector with the key's value. */
@@ -180,7 +180,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Void> mergeAsync(String key, Object value, Merge how) {
-        return change(Results::nothing, "merge", key, value, how.wireName);
+        return change(Decoding::nothing, "merge", key, value, how.wireName);
     }
 
     /** Adds each value to its key's: all of them or none. */
@@ -189,7 +189,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values) {
-        return change(Results::nothing, "merge-all", values);
+        return change(Decoding::nothing, "merge-all", values);
     }
 
     /** Combines each value with its key's: all of them or none. */
@@ -198,7 +198,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Void> mergeAllAsync(Map<String, ?> values, Merge how) {
-        return change(Results::nothing, "merge-all", values, how.wireName);
+        return change(Decoding::nothing, "merge-all", values, how.wireName);
     }
 
     /** Adds a number or a vector to the key's value and returns the sum. */
@@ -207,7 +207,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Object> mergeAndGetAsync(String key, Object value) {
-        return change(Results::anything, "merge-and-get", key, value);
+        return change(Decoding::anything, "merge-and-get", key, value);
     }
 
     /** Combines a number or a vector with the key's value and returns the result. */
@@ -216,7 +216,7 @@ public final class SharedMap extends SharedObject {
     }
 
     public CompletableFuture<Object> mergeAndGetAsync(String key, Object value, Merge how) {
-        return change(Results::anything, "merge-and-get", key, value, how.wireName);
+        return change(Decoding::anything, "merge-and-get", key, value, how.wireName);
     }
 
     /** A caller that blocks cannot change its arrays meanwhile. */

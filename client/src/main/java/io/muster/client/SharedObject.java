@@ -1,7 +1,6 @@
 package io.muster.client;
 
 import io.muster.client.engine.Request.Kind;
-import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,7 +26,7 @@ public abstract class SharedObject {
         return name;
     }
 
-    /** Deletes the object, wakes its waiters with {@link Status#DELETED}, and says whether it existed. */
+    /** Deletes the object, wakes its waiters with {@code Status.DELETED}, and says whether it existed. */
     public final boolean delete() {
         return block(this::deleteAsync);
     }

@@ -25,7 +25,7 @@ public final class SharedQueue extends SharedObject {
     }
 
     public CompletableFuture<Object> takeAsync() {
-        return waitFor(Results::anything, "take");
+        return waitFor(Decoding::anything, "take");
     }
 
     /** Removes the oldest item, or returns null. */
@@ -34,7 +34,7 @@ public final class SharedQueue extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> pollAsync() {
-        return change(Results::anything, "poll");
+        return change(Decoding::anything, "poll");
     }
 
     /** Removes the oldest item, or returns null if there is none within {@code limit}. */
@@ -43,7 +43,7 @@ public final class SharedQueue extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> pollAsync(Duration limit) {
-        return waitUpTo(limit, Results::anything, () -> null, "take");
+        return waitUpTo(limit, Decoding::anything, () -> null, "take");
     }
 
     /** Returns the oldest item without removing it, or null. */
@@ -52,7 +52,7 @@ public final class SharedQueue extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> peekAsync() {
-        return read(Results::anything, "peek");
+        return read(Decoding::anything, "peek");
     }
 
     /** Returns the number of items. */

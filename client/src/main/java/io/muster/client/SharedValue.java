@@ -16,7 +16,7 @@ public final class SharedValue extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> getAsync() {
-        return read(Results::anything, "get");
+        return read(Decoding::anything, "get");
     }
 
     /** Sets the value and wakes those who wait for it. */
@@ -25,7 +25,7 @@ public final class SharedValue extends SharedObject {
     }
 
     public CompletableFuture<Void> setAsync(Object value) {
-        return change(Results::nothing, "set", value);
+        return change(Decoding::nothing, "set", value);
     }
 
     /** Sets the value if it is {@code expected}, and says whether it was. Null stands for no value. */
@@ -43,7 +43,7 @@ public final class SharedValue extends SharedObject {
     }
 
     public CompletableFuture<Object> awaitAsync() {
-        return waitFor(Results::anything, "await");
+        return waitFor(Decoding::anything, "await");
     }
 
     /** Returns the value, or null if there is none within {@code limit}. */
@@ -52,6 +52,6 @@ public final class SharedValue extends SharedObject {
     }
 
     public CompletableFuture<@Nullable Object> awaitAsync(Duration limit) {
-        return waitUpTo(limit, Results::anything, () -> null, "await");
+        return waitUpTo(limit, Decoding::anything, () -> null, "await");
     }
 }

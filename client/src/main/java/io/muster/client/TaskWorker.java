@@ -149,7 +149,7 @@ final class TaskWorker {
                     if (failure != null) {
                         run.completeExceptionally(causeOf(failure));
                     } else {
-                        run.complete(Results.nothing(run));
+                        run.complete(Decoding.nothing(run));
                     }
                 });
     }
@@ -326,7 +326,7 @@ final class TaskWorker {
                         caller.engine(),
                         caller.options(),
                         kind,
-                        Results::anything,
+                        Decoding::anything,
                         true,
                         TaskCalls.TYPE,
                         name,

@@ -112,7 +112,7 @@ public final class Tasks extends SharedObject {
     }
 
     public CompletableFuture<Void> awaitAsync() {
-        return waitFor(Results::nothing, "await", count);
+        return waitFor(Decoding::nothing, "await", count);
     }
 
     /** Returns whether every task was done within {@code limit}. */
@@ -130,7 +130,7 @@ public final class Tasks extends SharedObject {
     }
 
     public CompletableFuture<Map<String, Object>> statusAsync() {
-        return read(Results::map, "status");
+        return read(Decoding::map, "status");
     }
 
     /** Fails every worker and waiter, now and later, unless all tasks are done. Returns how many were waiting. */

@@ -75,7 +75,7 @@ class ChainTest {
     }
 
     @Test
-    void e1_aBrokenConnectionSendsOnlyTheUnansweredCallsAgain() {
+    void aBrokenConnectionSendsOnlyTheUnansweredCallsAgain() {
         var chain = ada.chainAsync(this::round);
         Received first = sent("ada#1", "ada#2", "ada#3");
         first.answer(5);
@@ -109,7 +109,7 @@ class ChainTest {
     }
 
     @Test
-    void s1_aBrokenChainSaysHowFarItGotAndUsesUpAllItsNumbers() {
+    void aBrokenChainSaysHowFarItGotAndUsesUpAllItsNumbers() {
         var chain = ada.chainAsync(this::round);
         Received node = sent("ada#1", "ada#2", "ada#3");
         node.answer(5);
@@ -126,7 +126,7 @@ class ChainTest {
 
     @ParameterizedTest
     @EnumSource(names = {"NO_ROOM", "SUPERSEDED", "DENIED", "CONFLICT"})
-    void e3_afterAnUnrecordedRefusalOnlyTheWholeChainGoesOn(Status status) {
+    void afterAnUnrecordedRefusalOnlyTheWholeChainGoesOn(Status status) {
         var refused = ada.chainAsync(this::round);
         Received node = sent("ada#1", "ada#2", "ada#3");
         node.answer(5);
@@ -140,7 +140,7 @@ class ChainTest {
     }
 
     @Test
-    void s1_aRepeatAfterADeadlineKeepsTheEarlierResultsAndIgnoresLateReplies() {
+    void aRepeatAfterADeadlineKeepsTheEarlierResultsAndIgnoresLateReplies() {
         var missed = ada.withDeadline(Duration.ofSeconds(1)).chainAsync(this::round);
         Received late = sent("ada#1", "ada#2", "ada#3");
         late.answer(5);
@@ -236,7 +236,7 @@ class ChainTest {
     }
 
     @Test
-    void o2_aChainOverALimitOrWithABadArgumentIsRefusedWholeAndTakesNoNumbers() {
+    void aChainOverALimitOrWithABadArgumentIsRefusedWholeAndTakesNoNumbers() {
         var tooLong = ada.chainAsync(next -> CompletableFuture.allOf(Stream.generate(next.counter("trees")::getAsync)
                 .limit(Limits.MAX_CHAIN_CALLS + 1)
                 .toArray(CompletableFuture<?>[]::new)));

@@ -25,7 +25,7 @@ class GeneratedIdTest {
     private final Counter trees = muster.counter("trees");
 
     @Test
-    void e2_aRetryKeepsItsIdNumberAndStamp_s2_andANewCallTakesTheNewConnectionsId() {
+    void aRetryKeepsItsIdNumberAndStamp_s2_andANewCallTakesTheNewConnectionsId() {
         cluster.run(100);
         var first = trees.incrementAndGetAsync();
         Received original = cluster.next();
@@ -92,7 +92,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void o1_aCallThatWasTurnedBackIsRestampedAtOnceAndThenBacksOff() {
+    void aCallThatWasTurnedBackIsRestampedAtOnceAndThenBacksOff() {
         trees.incrementAndGetAsync();
         Received first = cluster.next();
         cluster.run(50);
@@ -108,7 +108,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e2_aRetryThatWasTurnedBackIsNotRestamped() {
+    void aRetryThatWasTurnedBackIsNotRestamped() {
         trees.incrementAndGetAsync();
         cluster.next().connection().breakOff();
         cluster.run(50);
@@ -120,7 +120,7 @@ class GeneratedIdTest {
 
     @ParameterizedTest
     @EnumSource(names = {"MALFORMED", "DENIED"})
-    void e4_aRelaysRefusalSaysNothingOfAnEarlierCopy(Status status) {
+    void aRelaysRefusalSaysNothingOfAnEarlierCopy(Status status) {
         var once = trees.incrementAndGetAsync();
         cluster.next().refuse(status);
         assertDidNotHappen(once, status);
@@ -132,7 +132,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e4_aRecordedFailureStandsAfterARetry_e2_andExpiryIsUnknown() {
+    void aRecordedFailureStandsAfterARetry_e2_andExpiryIsUnknown() {
         var overflowed = trees.incrementAndGetAsync();
         var expired = trees.incrementAndGetAsync();
         cluster.next();
@@ -145,7 +145,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e4_aDeadlineIsUnknownOnlyIfACopyWentOut() {
+    void aDeadlineIsUnknownOnlyIfACopyWentOut() {
         var sent = trees.incrementAndGetAsync();
         Received copy = cluster.next();
         cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
@@ -160,7 +160,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void o2_badCallsAreRefusedWithoutUsingANumber() {
+    void badCallsAreRefusedWithoutUsingANumber() {
         assertDidNotHappen(muster.value("v").setAsync(new byte[Limits.MAX_PAYLOAD_BYTES]), Status.TOO_LARGE);
         assertDidNotHappen(muster.value("v").setAsync(new long[Limits.MAX_VECTOR_LENGTH + 1]), Status.TOO_LARGE);
         assertDidNotHappen(muster.value("v").setAsync(new Object()), Status.BAD_ARGUMENT);
@@ -170,7 +170,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void b4_awaitingAgainAfterADeadlineResumesTheSameArrival() {
+    void awaitingAgainAfterADeadlineResumesTheSameArrival() {
         var first =
                 muster.withDeadline(Duration.ofSeconds(1)).barrier("step", 3).awaitAsync();
         Received arrival = cluster.next();
@@ -186,7 +186,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void b4_aReleaseThatCameAfterCancellingIsKeptForTheNextAwait() {
+    void aReleaseThatCameAfterCancellingIsKeptForTheNextAwait() {
         Barrier step = muster.barrier("step", 3);
         var first = step.awaitAsync();
         Received arrival = cluster.next();
@@ -212,7 +212,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void b3_aWaitOutlastsConnectionsAndHasNoDeadline() {
+    void aWaitOutlastsConnectionsAndHasNoDeadline() {
         var round = muster.barrier("step", 3).awaitAsync();
         for (int i = 0; i < 5; i++) {
             cluster.run(60_000);
@@ -223,7 +223,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void b4_aWaitLimitIsLeftToTheCluster() {
+    void aWaitLimitIsLeftToTheCluster() {
         var opened = muster.latch("done").awaitAsync(Duration.ofSeconds(2));
         var round = muster.barrier("step", 3).awaitAsync(Duration.ofSeconds(2));
         Received latch = cluster.next();
@@ -237,7 +237,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void b4_aNamedPartysTimeoutIsOnlyADeadline() {
+    void aNamedPartysTimeoutIsOnlyADeadline() {
         var round = muster.barrier("step", 3).awaitAsync("ada", 0, Duration.ofSeconds(2));
         assertThat(cluster.next().call().view().waitLimitMillis()).isEqualTo(CallHeader.NO_WAIT_LIMIT);
         cluster.run(2000);
@@ -245,7 +245,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e5_aWaitThatNeverEndsDoesNotHoldUpResultsForever() {
+    void aWaitThatNeverEndsDoesNotHoldUpResultsForever() {
         muster.latch("never").awaitAsync();
         cluster.next();
         for (int i = 0; i < (1 << 18) + 2; i++) {
@@ -259,7 +259,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e5_aLongWaitMovesASlowClientOnceAndKeepsItsOwnIdentity() {
+    void aLongWaitMovesASlowClientOnceAndKeepsItsOwnIdentity() {
         var round = muster.barrier("step", 3).awaitAsync();
         cluster.next();
         callFor(7_000, 1, 20);
@@ -275,7 +275,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void e5_shortWaitsNeverMoveAClient() {
+    void shortWaitsNeverMoveAClient() {
         for (int i = 0; i < 20; i++) {
             muster.barrier("step", 3).awaitAsync();
             Received wait = cluster.next();
@@ -302,7 +302,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void s3_aThawedClientNeverPutsAStaleStampIntoADeadConnection() {
+    void aThawedClientNeverPutsAStaleStampIntoADeadConnection() {
         trees.incrementAndGetAsync();
         Received before = cluster.next();
         before.answer(1);
@@ -329,7 +329,7 @@ class GeneratedIdTest {
     }
 
     @Test
-    void o1_aThreadThatCannotWaitIsRefusedWhenTheQueueIsFull() {
+    void aThreadThatCannotWaitIsRefusedWhenTheQueueIsFull() {
         SharedValue value = threeNodes().maxQueuedBytes(1000).build(cluster).value("v");
         assertThat(value.setAsync(new byte[5000])).isNotDone();
         assertDidNotHappen(value.setAsync(1), Status.NOT_SENT);

@@ -33,7 +33,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void o5_aClientConnectsLazilyAndIsQuietWhenIdle() {
+    void aClientConnectsLazilyAndIsQuietWhenIdle() {
         cluster.run(1000);
         assertThat(cluster.connections).isEmpty();
         muster.counter("trees").getAsync();
@@ -43,7 +43,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void s3_aWaitExchangesPingsAndStaysWithANodeThatAnswers() {
+    void aWaitExchangesPingsAndStaysWithANodeThatAnswers() {
         Connection home = waitOn(muster);
         cluster.run(10_000);
         assertThat(home.pings).isEqualTo(11);
@@ -71,7 +71,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void s3_aSilentNodeIsLeftAfter340Millis() {
+    void aSilentNodeIsLeftAfter340Millis() {
         Connection home = waitOn(muster);
         cluster.silent.add(home.address);
         cluster.run(339);
@@ -86,7 +86,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void s3_severalSilentNodesOfManyCostATenthOfASecondEach() {
+    void severalSilentNodesOfManyCostATenthOfASecondEach() {
         cluster.listed = List.of("a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1");
         waitOn(muster);
         cluster.run(1000);
@@ -172,7 +172,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void j4_aPauseOfOurOwnIsNotBlamedOnTheNode() {
+    void aPauseOfOurOwnIsNotBlamedOnTheNode() {
         cluster.answerDelayMillis = 400;
         muster.latch("done").awaitAsync();
         cluster.run(700);
@@ -183,7 +183,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void o1_slowNodesCauseNoStormOfConnections() {
+    void slowNodesCauseNoStormOfConnections() {
         waitOn(muster);
         cluster.answerDelayMillis = 900;
         cluster.run(60_000);
@@ -192,7 +192,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void o1_reconnectsBackOffAndRecover() {
+    void reconnectsBackOffAndRecover() {
         cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
         muster.latch("done").awaitAsync();
         cluster.run(10_000);
@@ -247,7 +247,7 @@ class HomeNodeTest {
     }
 
     @Test
-    void o1_aFleetThatIsSentOnAtOnceStaysSpread() {
+    void aFleetThatIsSentOnAtOnceStaysSpread() {
         cluster.listed = IntStream.range(0, 48).mapToObj(i -> "n:" + i).toList();
         List<Muster> fleet = IntStream.range(0, 960)
                 .mapToObj(i -> Muster.builder().addresses("n:0,n:1,n:2").build(cluster))

@@ -56,7 +56,7 @@ class LentArraysTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 2048, 4999})
-    void anArrayThatIsChangedBeforeItIsSentFailsOnlyItsOwnCall(int index) {
+    void anArrayThatIsChangedBeforeItIsSentFailsOnlyItsUserCall(int index) {
         var merge = muster.map("m").mergeAsync("k", lent);
         muster.counter("next").getAsync();
         lent[index] = -lent[index];

@@ -28,7 +28,7 @@ class NamedClientTest {
     }
 
     @Test
-    void s1_callsAndReadsAreNumberedInProgramOrder() {
+    void callsAndReadsAreNumberedInProgramOrder() {
         trees.incrementAndGetAsync();
         ada.readAsync("counter", "trees", "get");
         ada.step("claim").counter("trees").incrementAndGetAsync();
@@ -40,7 +40,7 @@ class NamedClientTest {
     }
 
     @Test
-    void s1_aResultThatIsTooLargeEndsARetryAsItWouldAFirstCopy() {
+    void aResultThatIsTooLargeEndsARetryAsItWouldAFirstCopy() {
         var retried = ada.map("stats").allAsync();
         cluster.next().connection().breakOff();
         cluster.next().refuse(Status.TOO_LARGE);
@@ -51,7 +51,7 @@ class NamedClientTest {
     }
 
     @Test
-    void s1_afterAMissedDeadlineOnlyTheSameCallGoesOn() {
+    void afterAMissedDeadlineOnlyTheSameCallGoesOn() {
         var missed = trees.addAndGetAsync(5);
         cluster.next();
         cluster.run(30_000);
@@ -72,7 +72,7 @@ class NamedClientTest {
 
     @ParameterizedTest
     @EnumSource(names = {"NO_ROOM", "SUPERSEDED", "DENIED", "CONFLICT"})
-    void e3_anUnrecordedRefusalKeepsItsNumber(Status status) {
+    void anUnrecordedRefusalKeepsItsNumber(Status status) {
         var refused = trees.incrementAndGetAsync();
         cluster.next().refuse(status);
         assertThat(failureOf(refused).status()).isEqualTo(status);
@@ -89,7 +89,7 @@ class NamedClientTest {
     }
 
     @Test
-    void e4_aCallThatThisRunNeverSentMayHaveBeenMadeByAnother() {
+    void aCallThatThisRunNeverSentMayHaveBeenMadeByAnother() {
         cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
         var unsent = trees.incrementAndGetAsync();
         cluster.run(30_000);
@@ -97,7 +97,7 @@ class NamedClientTest {
     }
 
     @Test
-    void aGapAmongCallsMadeTogetherIsFilledByItsOwnCall() {
+    void aGapAmongCallsMadeTogetherIsFilledByItsUserCall() {
         trees.addAndGetAsync(1);
         trees.addAndGetAsync(2);
         cluster.next().refuse(Status.NO_ROOM);
@@ -135,7 +135,7 @@ class NamedClientTest {
     }
 
     @Test
-    void s1_aRerunThatResumesIsInStepWithTheFirstRun() {
+    void aRerunThatResumesIsInStepWithTheFirstRun() {
         var nothing = ada.resumeAsync();
         cluster.next().answer(null);
         assertThat(nothing.join()).isEmpty();
@@ -156,7 +156,7 @@ class NamedClientTest {
     }
 
     @Test
-    void s1_aRunThatWasOvertakenCanResume() {
+    void aRunThatWasOvertakenCanResume() {
         trees.incrementAndGetAsync();
         cluster.next().refuse(Status.SUPERSEDED);
         ada.resumeAsync();

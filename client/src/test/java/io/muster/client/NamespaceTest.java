@@ -15,7 +15,7 @@ class NamespaceTest {
     private final ScriptedCluster cluster = new ScriptedCluster();
 
     @Test
-    void b6_aTokenCarriesItsGenerationIntoEveryCall() {
+    void aTokenCarriesItsGenerationIntoEveryCall() {
         var created = threeNodes().build(cluster).namespaces().createAsync("night", Duration.ofHours(1));
         Received create = cluster.next();
         assertThat(create.call().operation()).isEqualTo("$namespaces all create [night, 3600000]");

@@ -46,7 +46,7 @@ class SocketTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 70_000, 16 << 20})
-    void o2_valuesUpToTheLimitGetThrough(int size) {
+    void valuesUpToTheLimitGetThrough(int size) {
         assertEchoes(muster, size);
     }
 
@@ -69,7 +69,7 @@ class SocketTest {
     }
 
     @Test
-    void o5_clientsShareAFewThreads() {
+    void clientsShareAFewThreads() {
         List<Muster> clients = new ArrayList<>();
         for (int i = 0; i < 200; i++) {
             clients.add(Muster.builder().addresses("localhost:" + node.port()).build());
@@ -102,7 +102,7 @@ class SocketTest {
     }
 
     @Test
-    void b4_anInterruptedAwaitIsResumed() throws Exception {
+    void anInterruptedAwaitIsResumed() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
         Thread.currentThread().interrupt();
         assertThatThrownBy(barrier::await)
@@ -116,7 +116,7 @@ class SocketTest {
     }
 
     @Test
-    void b4_anAwaitThatTimedOutAsAFutureIsResumed() throws Exception {
+    void anAwaitThatTimedOutAsAFutureIsResumed() throws Exception {
         Barrier barrier = muster.barrier("held", 3);
         assertThatThrownBy(barrier.awaitAsync().orTimeout(1, TimeUnit.MILLISECONDS)::join)
                 .hasMessageContaining("Timeout");
@@ -125,7 +125,7 @@ class SocketTest {
     }
 
     @Test
-    void o1_aFullQueueHoldsItsCallerBack() throws Exception {
+    void aFullQueueHoldsItsCallerBack() throws Exception {
         try (Muster small =
                 Muster.builder().addresses(node.address()).maxQueuedBytes(1000).connect()) {
             small.map("held").putAsync("key", new byte[500]);

@@ -3,7 +3,7 @@ package io.muster.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.muster.client.net.Tls;
+import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -1,12 +1,13 @@
 package io.muster.node;
 
+import io.muster.node.route.SystemCalls;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.GroupState;
-import io.muster.state.Objection;
-import io.muster.state.Slots;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.Objection;
+import io.muster.state.core.Slots;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

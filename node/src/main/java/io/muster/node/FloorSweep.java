@@ -1,26 +1,27 @@
 package io.muster.node;
 
-import io.muster.node.group.Group;
-import io.muster.node.group.Groups;
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.replica.Replicas;
+import io.muster.node.route.SystemCalls;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.Floors;
-import io.muster.state.ResultHolder;
+import io.muster.state.api.ResultHolder;
+import io.muster.state.apply.Floors;
 import java.util.List;
 
 /** While this node is more than half full, has its groups free the results from before their clients' checkpoints. */
 final class FloorSweep {
     private static final long EVERY_MILLIS = 500;
 
-    private final Groups groups;
+    private final Replicas groups;
     private final SystemCalls calls;
     private final long limitBytes;
     private long nextAt;
     private int underWay;
 
-    FloorSweep(Groups groups, SystemCalls calls, long limitBytes) {
+    FloorSweep(Replicas groups, SystemCalls calls, long limitBytes) {
         this.groups = groups;
         this.calls = calls;
         this.limitBytes = limitBytes;
@@ -31,7 +32,7 @@ final class FloorSweep {
             return;
         }
         nextAt = now + EVERY_MILLIS;
-        for (Group group : List.copyOf(groups.all())) {
+        for (GroupReplica group : List.copyOf(groups.all())) {
             if (group.hasState() && !group.isBusy()) {
                 int start = group.state().start();
                 group.state().nextHolders().forEach(holder -> ask(start, holder));

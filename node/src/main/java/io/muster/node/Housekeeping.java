@@ -1,14 +1,16 @@
 package io.muster.node;
 
-import io.muster.node.group.Group;
-import io.muster.node.group.Groups;
+import io.muster.node.env.Lane;
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Epochs;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.LocalNode;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.replica.Replicas;
+import io.muster.node.route.SystemCalls;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.LocalNode;
+import io.muster.placement.map.ReplicaReport;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,7 +20,7 @@ record Housekeeping(
         NodeClock clock,
         Peers peers,
         Epochs epochs,
-        Groups groups,
+        Replicas groups,
         SystemCalls systemCalls,
         Consumer<ClusterMap> onNewMap)
         implements LocalNode {
@@ -66,7 +68,7 @@ record Housekeeping(
 
     @Override
     public boolean handOver(int group, int node) {
-        Group found = groups.find(group);
+        GroupReplica found = groups.find(group);
         return found != null && found.handOver(node);
     }
 
@@ -80,8 +82,8 @@ record Housekeeping(
         onNewMap.accept(newer);
     }
 
-    private void withGroup(int group, Consumer<Group> action) {
-        Group found = groups.find(group);
+    private void withGroup(int group, Consumer<GroupReplica> action) {
+        GroupReplica found = groups.find(group);
         if (found != null) {
             action.accept(found);
         }

@@ -1,21 +1,25 @@
 package io.muster.node;
 
-import io.muster.node.group.Groups;
-import io.muster.node.group.RoomReport;
+import io.muster.node.env.NodeClock;
+import io.muster.node.env.Ticker;
+import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.Epochs;
 import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Passage;
 import io.muster.node.link.Topic;
 import io.muster.node.link.Way;
-import io.muster.node.relay.CallSection;
+import io.muster.node.replica.Replicas;
+import io.muster.node.route.Relays;
+import io.muster.node.route.ResultCache;
+import io.muster.node.route.Router;
+import io.muster.node.wire.CallSection;
 import io.muster.placement.Housekeeper;
 import io.muster.protocol.ByteReader;
-import io.muster.replication.Message;
 import io.muster.replication.MessageCodec;
-import io.muster.state.Slots;
+import io.muster.replication.RaftMessage;
+import io.muster.state.core.Slots;
 
 /** Hands each message of a peer's packet to the part of the node that it is for. */
 record Inbound(
@@ -24,7 +28,7 @@ record Inbound(
         Ticker ticker,
         Epochs epochs,
         Junctions junctions,
-        Groups groups,
+        Replicas groups,
         Router router,
         Relays relays,
         ResultCache results,
@@ -55,7 +59,7 @@ record Inbound(
             case REPLICATION -> {
                 ticker.noteInput();
                 int group = in.upTo(Slots.DIRECTORY);
-                Message message = MessageCodec.read(in);
+                RaftMessage message = MessageCodec.read(in);
                 RoomReport report = RoomReport.readAfter(message, in);
                 if (epochs.admits(origin)) {
                     groups.onMessage(peer, group, message, report);

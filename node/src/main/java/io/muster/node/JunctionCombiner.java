@@ -1,10 +1,12 @@
 package io.muster.node;
 
 import io.muster.node.combine.Recombiner;
+import io.muster.node.env.NodeClock;
 import io.muster.node.link.Junctions;
-import io.muster.node.link.NodeClock;
-import io.muster.node.relay.CallSection;
-import io.muster.node.relay.Envelopes;
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
 
 /** Adds up the combined calls of the nodes in a junction's row, on their way to a primary. */

@@ -1,23 +1,36 @@
 package io.muster.node;
 
 import io.muster.node.combine.HomeCombiner;
-import io.muster.node.group.Condition;
-import io.muster.node.group.Group;
-import io.muster.node.group.Groups;
-import io.muster.node.group.MemoryBudget;
-import io.muster.node.group.Services;
+import io.muster.node.env.NodeClock;
+import io.muster.node.env.NodeEnvironment;
+import io.muster.node.env.NodeSettings;
+import io.muster.node.env.Ticker;
+import io.muster.node.flow.MemoryBudget;
+import io.muster.node.flow.NodeCondition;
 import io.muster.node.identity.Epochs;
+import io.muster.node.identity.NodeIdentity;
 import io.muster.node.link.Junctions;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
-import io.muster.node.relay.Home;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
+import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.replica.ReplicaServices;
+import io.muster.node.replica.Replicas;
+import io.muster.node.route.Relays;
+import io.muster.node.route.ReplyBatcher;
+import io.muster.node.route.ResultCache;
+import io.muster.node.route.Router;
+import io.muster.node.route.SharedResults;
+import io.muster.node.route.SystemCalls;
+import io.muster.node.status.CredentialStatus;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.PathCounters;
+import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.LooseEnds;
-import io.muster.node.tasks.TaskDesks;
-import io.muster.placement.ClusterMap;
 import io.muster.placement.Housekeeper;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.ContradictionException;
 import io.muster.storage.Store;
@@ -48,7 +61,7 @@ public final class Node {
 
     private final int id;
     private final NodeSettings settings;
-    private final Surroundings outside;
+    private final NodeEnvironment outside;
     private final NodeClock clock;
     private final Ticker ticker;
     private final Peers peers;
@@ -58,22 +71,22 @@ public final class Node {
     private final SharedResults sharedResults;
     private final ResultCache resultCache;
     private final PathCounters counters = new PathCounters();
-    private final Postbox postbox;
-    private final Condition condition;
-    private final Groups groups;
+    private final ReplyBatcher replyBatcher;
+    private final NodeCondition condition;
+    private final Replicas groups;
     private final Epochs epochs;
     private final HomeCombiner homeCombiner;
-    private final TaskDesks taskDesks;
+    private final AttemptBatchers taskBatchers;
     private final LooseEnds looseEnds;
     private final JunctionCombiner combining;
     private final Router router;
-    private final Home home;
+    private final RelayNode home;
     private final SystemCalls systemCalls;
     private final Fencing fencing;
     private final FloorSweep floorSweep;
     private final PressureWatch pressureWatch;
     private final Housekeeper housekeeper;
-    private final Reception reception;
+    private final Readiness readiness;
     private final Inbound inbound;
     private final AtomicReference<ClusterMap> map;
     private byte[] activity = {};
@@ -84,11 +97,11 @@ public final class Node {
     private long contradictions;
 
     /** Restores the snapshots and replays the log, which takes time in proportion to the data. */
-    public Node(Seat seat, Store.Contents contents, NodeSettings settings, Surroundings outside) {
+    public Node(NodeIdentity identity, Store.Contents contents, NodeSettings settings, NodeEnvironment outside) {
         this.settings = settings;
         this.outside = outside;
-        id = seat.node();
-        map = new AtomicReference<>(seat.map());
+        id = identity.node();
+        map = new AtomicReference<>(identity.map());
         clock = new NodeClock(outside.nanoClock());
         ticker = new Ticker(clock, settings);
         peers = new Peers(
@@ -97,16 +110,17 @@ public final class Node {
                 clock,
                 node -> map().addressOf(node),
                 packet -> outside.nodeThread()
-                        .execute(() -> receive(seat.node(), outside.self().address(), packet)));
+                        .execute(() -> receive(identity.node(), outside.self().address(), packet)));
         junctions = new Junctions(id, peers, clock, settings.junctions());
         relays = new Relays(settings.queuedBytes() + 2L * settings.largestFrameBytes());
         relayBudget = new RelayBudget(settings.queuedBytes());
         sharedResults =
                 new SharedResults(id, clock, junctions, relays, outside.random().nextLong());
         resultCache = new ResultCache(id, clock, peers, junctions, relays, counters, settings.queuedBytes() / 2);
-        postbox = new Postbox(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
-        condition = new Condition(outside.store(), settings);
-        groups = new Groups(new Services(
+        replyBatcher =
+                new ReplyBatcher(id, peers, junctions, relays, sharedResults, settings.queuedBytes(), clock::nanos);
+        condition = new NodeCondition(outside.store(), settings);
+        groups = new Replicas(new ReplicaServices(
                 id,
                 settings,
                 clock,
@@ -114,10 +128,10 @@ public final class Node {
                 outside.store(),
                 outside.states(),
                 outside.nodeThread(),
-                outside.backupThread(),
+                outside.followerThread(),
                 peers,
                 junctions,
-                postbox,
+                replyBatcher,
                 condition,
                 new MemoryBudget(settings),
                 counters,
@@ -126,20 +140,20 @@ public final class Node {
                 outside.self(), outside.store(), contents, clock, outside.random(), peers, groups.trust, this::map);
         peers.useHeader(epochs);
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
-        taskDesks = new TaskDesks(clock::nanos, settings.combiningBytes());
+        taskBatchers = new AttemptBatchers(clock::nanos, settings.combiningBytes());
         combining = new JunctionCombiner(clock, junctions, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
-        reception = new Reception(id, this::map, clock, groups, condition, relays);
-        home = new RelayHome(
-                id, this::map, clock, reception, outside.nodeThread(), ticker, router, this::answerOwnCall);
+        readiness = new Readiness(id, this::map, clock, groups, condition, relays);
+        home = new RelayGateway(
+                id, this::map, clock, readiness, outside.nodeThread(), ticker, router, this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
-        looseEnds = new LooseEnds(taskDesks, ownRelay.taskPort(), groups::looseEnds);
+        looseEnds = new LooseEnds(taskBatchers, ownRelay.taskPort(), groups::looseEnds);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
         groups.load(contents);
-        reception.open();
+        readiness.open();
         housekeeper = new Housekeeper(
                 new Housekeeping(id, clock, peers, epochs, groups, systemCalls, this::useMap),
                 map(),
@@ -162,7 +176,7 @@ public final class Node {
                 router.groupIds(),
                 relayBudget,
                 homeCombiner,
-                taskDesks,
+                taskBatchers,
                 counters,
                 settings.forgetAfterMillis() / 2,
                 random,
@@ -174,7 +188,7 @@ public final class Node {
     /** Takes a packet from a peer that listens at the address. The array is kept, and must not change. */
     public void receive(int peer, String address, byte[] packet) {
         if (peer != id) {
-            reception.onPeerHeard();
+            readiness.onPeerHeard();
         }
         try {
             inbound.receive(peer, address, packet);
@@ -216,7 +230,8 @@ public final class Node {
             tick(clock.now());
         }
         combining.turn();
-        // In order of who is waiting: disks and peers for entries, then callers for results. Nobody waits for backups.
+        // In order of who is waiting: disks and peers for entries, then callers for results. Nobody waits for
+        // followers.
         long unappliedBytes = groups.replicate();
         flushStore();
         if (unappliedBytes >= WORTH_SENDING_FIRST_BYTES) {
@@ -224,9 +239,9 @@ public final class Node {
         }
         groups.serve();
         systemCalls.turn();
-        postbox.flush();
+        replyBatcher.flush();
         peers.flush();
-        boolean more = groups.applyAsBackup();
+        boolean more = groups.applyAsFollower();
         more |= groups.stepBackground(!ticker.takeInput() && !more);
         flushStore();
         peers.flush();
@@ -247,7 +262,7 @@ public final class Node {
     /** Hands over this node's primaries and sends its clients elsewhere. */
     public void beginShutdown() {
         ticker.stir();
-        reception.stop();
+        readiness.stop();
         epochs.beginShutdown();
     }
 
@@ -279,7 +294,7 @@ public final class Node {
     }
 
     public boolean isServing() {
-        return reception.isServing() && !reception.isStopping();
+        return readiness.isServing() && !readiness.isStopping();
     }
 
     /** Sets what an operator gets from {@code $node activity}. The node does not look inside. */
@@ -320,7 +335,7 @@ public final class Node {
     }
 
     /** This node's replicas, for looking at. */
-    public Collection<Group> replicas() {
+    public Collection<GroupReplica> replicas() {
         return Collections.unmodifiableCollection(groups.all());
     }
 
@@ -330,12 +345,12 @@ public final class Node {
     }
 
     private void tick(long now) {
-        epochs.tick(now, reception.hasStopped());
+        epochs.tick(now, readiness.hasStopped());
         fencing.tick();
         floorSweep.tick(now, condition.stateBytes());
         looseEnds.tick(now);
         pressureWatch.tick(now);
-        if (outside.store().written() != writtenAtLastTick || reception.isStopping() || housekeeper.isPlanning()) {
+        if (outside.store().written() != writtenAtLastTick || readiness.isStopping() || housekeeper.isPlanning()) {
             writtenAtLastTick = outside.store().written();
             ticker.stir();
         }
@@ -343,7 +358,7 @@ public final class Node {
         router.tick();
         sharedResults.tick();
         resultCache.tick();
-        reception.tick(now);
+        readiness.tick(now);
         if (now >= nextHousekeepingAt) {
             nextHousekeepingAt = now + HOUSEKEEPING_MILLIS;
             housekeeper.tick();
@@ -354,10 +369,10 @@ public final class Node {
         map.set(newer);
         peers.noticeMap();
         router.useMap(newer);
-        new Seat(id, newer).join(outside.store());
+        new NodeIdentity(id, newer).join(outside.store());
     }
 
-    private void answerOwnCall(byte[] call, Role role, int origin, long tag) {
-        postbox.sendRegardless(origin, tag, new NodeMethods(this, groups).answer(call, role));
+    private void answerSystemCall(byte[] call, Role role, int origin, long tag) {
+        replyBatcher.sendRegardless(origin, tag, new NodeMethods(this, groups).answer(call, role));
     }
 }

@@ -1,8 +1,8 @@
 package io.muster.node;
 
-import io.muster.node.group.Exports;
-import io.muster.node.group.Groups;
 import io.muster.node.relay.Role;
+import io.muster.node.replica.Exports;
+import io.muster.node.replica.Replicas;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -14,9 +14,9 @@ import java.util.stream.LongStream;
 /** The methods of the type that a node answers by itself, even while no group can serve. */
 final class NodeMethods {
     private final Node node;
-    private final Groups groups;
+    private final Replicas groups;
 
-    NodeMethods(Node node, Groups groups) {
+    NodeMethods(Node node, Replicas groups) {
         this.node = node;
         this.groups = groups;
     }

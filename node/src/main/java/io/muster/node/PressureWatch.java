@@ -1,7 +1,8 @@
 package io.muster.node;
 
-import io.muster.node.group.Condition;
+import io.muster.node.flow.NodeCondition;
 import io.muster.node.relay.RelayBudget;
+import io.muster.node.status.Pressure;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -28,7 +29,7 @@ final class PressureWatch {
     private int loggedWarnings;
     private long loggedAt;
 
-    PressureWatch(long stateLimitBytes, Condition condition, RelayBudget relays) {
+    PressureWatch(long stateLimitBytes, NodeCondition condition, RelayBudget relays) {
         this(
                 stateLimitBytes,
                 () -> new Reading(

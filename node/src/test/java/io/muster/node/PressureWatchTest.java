@@ -3,6 +3,9 @@ package io.muster.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.PressureWatch.Reading;
+import io.muster.node.status.CredentialStatus;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.PathCounters;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

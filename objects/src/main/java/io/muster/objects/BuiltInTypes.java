@@ -1,5 +1,15 @@
 package io.muster.objects;
 
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.map.LiveMap;
+import io.muster.objects.rendezvous.LiveAllreduce;
+import io.muster.objects.rendezvous.LiveBarrier;
+import io.muster.objects.rendezvous.LiveLatch;
+import io.muster.objects.simple.LiveCheckpoint;
+import io.muster.objects.simple.LiveCounter;
+import io.muster.objects.simple.LiveQueue;
+import io.muster.objects.simple.LiveSemaphore;
+import io.muster.objects.simple.LiveValue;
 import io.muster.objects.tasks.TaskSet;
 import java.util.List;
 
@@ -9,15 +19,15 @@ public final class BuiltInTypes {
 
     public static List<ObjectType> all() {
         return List.of(
-                Counter.TYPE,
+                LiveCounter.TYPE,
                 LiveMap.TYPE,
-                Latch.TYPE,
-                Barrier.TYPE,
+                LiveLatch.TYPE,
+                LiveBarrier.TYPE,
                 LiveValue.TYPE,
                 LiveQueue.TYPE,
-                Semaphore.TYPE,
-                Checkpoint.TYPE,
+                LiveSemaphore.TYPE,
+                LiveCheckpoint.TYPE,
                 TaskSet.TYPE,
-                Allreduce.TYPE);
+                LiveAllreduce.TYPE);
     }
 }

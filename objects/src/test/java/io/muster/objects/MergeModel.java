@@ -9,7 +9,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** What merges must give, worked out an element at a time in decimal arithmetic. */
-final class MergeModel {
+public final class MergeModel {
     private final ElementType type;
     private final int[] shape;
     private final BigDecimal[] finite;
@@ -18,7 +18,7 @@ final class MergeModel {
     private final double[] special;
 
     /** @param shape null for a lone number */
-    MergeModel(ElementType type, int[] shape, Object first) {
+    public MergeModel(ElementType type, int[] shape, Object first) {
         this.type = type;
         this.shape = shape;
         Number[] elements = elementsOf(first);
@@ -30,7 +30,7 @@ final class MergeModel {
     }
 
     /** The value with these elements. */
-    static Object valueOf(ElementType type, int[] shape, Number[] elements) {
+    public static Object valueOf(ElementType type, int[] shape, Number[] elements) {
         if (shape == null) {
             return elements[0];
         }
@@ -46,7 +46,7 @@ final class MergeModel {
         return NdArray.of(flat, shape);
     }
 
-    void merge(String op, Object value) {
+    public void merge(String op, Object value) {
         Number[] elements = elementsOf(value);
         for (int i = 0; i < elements.length; i++) {
             if (op.equals("sum")) {
@@ -62,7 +62,7 @@ final class MergeModel {
         }
     }
 
-    Object value() {
+    public Object value() {
         Number[] elements = new Number[finite.length];
         Arrays.setAll(elements, this::rounded);
         return valueOf(type, shape, elements);

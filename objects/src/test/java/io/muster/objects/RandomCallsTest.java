@@ -2,8 +2,12 @@ package io.muster.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.objects.FakeHost.Reply;
-import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.values.FakeHost;
+import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import java.util.Arrays;
@@ -47,7 +51,7 @@ class RandomCallsTest {
 
     @ParameterizedTest
     @MethodSource("types")
-    void j2_aRestoredObjectMatchesOneThatNeverStopped(DeclaredType type) {
+    void aRestoredObjectMatchesOneThatNeverStopped(DeclaredType type) {
         List<String> methods = type.methods().keySet().stream().sorted().toList();
         Set<String> accepted = new HashSet<>();
         for (int life = 0; life < 40; life++) {

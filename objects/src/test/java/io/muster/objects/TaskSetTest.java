@@ -2,8 +2,9 @@ package io.muster.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.objects.FakeHost.Reply;
 import io.muster.objects.tasks.TaskSet;
+import io.muster.objects.values.FakeHost;
+import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
 import java.util.Arrays;

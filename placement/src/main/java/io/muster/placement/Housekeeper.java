@@ -1,7 +1,21 @@
 package io.muster.placement;
 
+import io.muster.placement.directory.Directory;
+import io.muster.placement.directory.RepeatedCall;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.gossip.FailureDetector;
+import io.muster.placement.gossip.Gossip;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GossipMessage;
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.placement.map.LocalNode;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.placement.plan.Balancer;
+import io.muster.placement.plan.Planner;
+import io.muster.placement.plan.Suspicions;
 import io.muster.protocol.MalformedException;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -28,11 +42,11 @@ public final class Housekeeper {
     private final Member self;
     private final Gossip gossip;
     private final Primaries primaries;
-    private final Lookout lookout;
+    private final FailureDetector failureDetector;
     private final Suspicions suspicions;
     private final Balancer balancer;
-    private @Nullable Steward steward;
-    private long stewardTerm;
+    private @Nullable Controller controller;
+    private long controllerTerm;
     private long nextLookMillis;
     private long nextAnnouncementMillis;
     private long removedAt = Long.MAX_VALUE;
@@ -48,21 +62,22 @@ public final class Housekeeper {
         primaries = new Primaries(node);
         suspicions = new Suspicions(settings);
         balancer = new Balancer(settings);
-        lookout = new Lookout(node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
+        failureDetector = new FailureDetector(
+                node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
     }
 
     /** Call it at least once a pulse, and every 20 to 50 ms while {@link #isPlanning()}. */
     public void tick() {
         long now = node.nowMillis();
         boolean looking = now >= nextLookMillis;
-        if (looking || steward != null) {
+        if (looking || controller != null) {
             List<ReplicaReport> replicas = node.replicas();
             tendDirectory(replicas, now);
             if (looking) {
                 nextLookMillis = now + LOOK_MILLIS;
                 primaries.steer(gossip.map(), replicas, now);
-                lookout.measure(replicas, now);
-                lookout.watch(gossip.neighbours(), now);
+                failureDetector.measure(replicas, now);
+                failureDetector.watch(gossip.neighbours(), now);
                 checkOwnEntry(replicas, now);
             }
         }
@@ -72,7 +87,7 @@ public final class Housekeeper {
     /** Takes what a peer passed to {@link LocalNode#send}. */
     public void receive(int peer, byte[] message) {
         try {
-            receive(peer, Message.decode(message));
+            receive(peer, GossipMessage.decode(message));
         } catch (MalformedException e) {
             LOG.warn("ignored a housekeeping message from node {}: {}", peer, e.getMessage());
         }
@@ -87,7 +102,7 @@ public final class Housekeeper {
     }
 
     public boolean isPlanning() {
-        return steward != null && steward.isPlanning();
+        return controller != null && controller.isPlanning();
     }
 
     /** Whether this node has been drained and removed from the cluster, and should stop. */
@@ -99,27 +114,28 @@ public final class Housekeeper {
         return gossip.map().hasForgotten(peer);
     }
 
-    private void receive(int peer, Message message) {
+    private void receive(int peer, GossipMessage message) {
         switch (message) {
-            case Message.Pulse(long version) -> gossip.onPulse(peer, version);
-            case Message.Changes(byte[] changes) -> adopt(peer, changes);
-            case Message.Announcement(Member details) -> announceFor(details);
-            case Message.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
-            case Message.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
+            case GossipMessage.Pulse(long version) -> gossip.onPulse(peer, version);
+            case GossipMessage.Changes(byte[] changes) -> adopt(peer, changes);
+            case GossipMessage.Announcement(Member details) -> announceFor(details);
+            case GossipMessage.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
+            case GossipMessage.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
         }
     }
 
     private void tendDirectory(List<ReplicaReport> replicas, long now) {
         ReplicaReport last = replicas.isEmpty() ? null : replicas.getLast();
         if (last == null || last.group() != Slots.DIRECTORY || last.primary() != node.id()) {
-            steward = null;
+            controller = null;
             return;
         }
-        if (steward == null || stewardTerm != last.term()) {
-            steward = new Steward(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
-            stewardTerm = last.term();
+        if (controller == null || controllerTerm != last.term()) {
+            controller =
+                    new Controller(node, gossip, new Planner(settings, suspicions, balancer, gossip::neighboursOf));
+            controllerTerm = last.term();
         }
-        steward.tick(last.appliedIndex(), now);
+        controller.tick(last.appliedIndex(), now);
     }
 
     private void checkOwnEntry(List<ReplicaReport> replicas, long now) {
@@ -135,7 +151,7 @@ public final class Housekeeper {
             }
             if (!actual.address().equals(listed.address()) || gossip.isUnheeded(now)) {
                 nextAnnouncementMillis = now + settings.pulseMillis();
-                gossip.tellNeighbours(new Message.Announcement(actual), now);
+                gossip.tellNeighbours(new GossipMessage.Announcement(actual), now);
             }
         }
     }
@@ -152,6 +168,6 @@ public final class Housekeeper {
     }
 
     private void announce(Member details) {
-        new Errand(node, SystemTypes.CLUSTER).write(Directory.ANNOUNCE, List.of(details.encode()), _ -> {});
+        new RepeatedCall(node, SystemTypes.CLUSTER).write(Directory.ANNOUNCE, List.of(details.encode()), _ -> {});
     }
 }

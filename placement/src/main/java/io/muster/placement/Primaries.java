@@ -1,5 +1,12 @@
 package io.muster.placement;
 
+import io.muster.placement.directory.Directory;
+import io.muster.placement.directory.RepeatedCall;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.placement.map.LocalNode;
+import io.muster.placement.map.ReplicaReport;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,14 +31,14 @@ final class Primaries {
     }
 
     private final LocalNode node;
-    private final Errand reporting;
+    private final RepeatedCall reporting;
     private final Map<Integer, Progress> progress = new HashMap<>();
     private List<Long> lastReport = List.of();
     private long reportedAt;
 
     Primaries(LocalNode node) {
         this.node = node;
-        reporting = new Errand(node, SystemTypes.CLUSTER);
+        reporting = new RepeatedCall(node, SystemTypes.CLUSTER);
     }
 
     void steer(ClusterMap map, List<ReplicaReport> replicas, long now) {
@@ -40,7 +47,7 @@ final class Primaries {
         // A split or a hand-over holds up the group's callers briefly, so there is one at most for each look.
         boolean disturbed = false;
         for (ReplicaReport replica : replicas) {
-            Group group = map.group(replica.group());
+            GroupPlacement group = map.group(replica.group());
             if (group == null || replica.primary() != node.id() || replica.end() < 0) {
                 continue;
             }
@@ -50,7 +57,7 @@ final class Primaries {
                 seen.reachedPlan = 0;
                 seen.preferredReadySince = Long.MAX_VALUE;
             }
-            // Arrival counts at the second look, by when a primary whose backups keep up has committed the last step.
+            // Arrival counts at the second look, by when a primary whose followers keep up has committed the last step.
             boolean there = group.isReachedBy(replica);
             boolean arrived = group.moving() && there && seen.reachedPlan == group.planVersion();
             seen.reachedPlan =
@@ -73,10 +80,10 @@ final class Primaries {
         }
     }
 
-    private boolean split(Group group, ReplicaReport replica) {
+    private boolean split(GroupPlacement group, ReplicaReport replica) {
         // A range is wider than in the map if version 0.1.0 forced the group back to before a split.
         int slot = replica.end() > group.end() ? group.end() : group.splitAt();
-        boolean due = slot != Group.NONE && slot < replica.end();
+        boolean due = slot != GroupPlacement.NONE && slot < replica.end();
         if (due) {
             node.split(group.id(), slot);
         }
@@ -84,7 +91,7 @@ final class Primaries {
     }
 
     /** Waits twice as long each time the group comes back soon, so that a sick node is not handed it for ever. */
-    private boolean handOver(Group group, ReplicaReport replica, Progress seen, long now) {
+    private boolean handOver(GroupPlacement group, ReplicaReport replica, Progress seen, long now) {
         int preferred = group.preferredPrimary();
         if (preferred == node.id() || replica.lagging().contains(preferred)) {
             seen.preferredReadySince = Long.MAX_VALUE;

@@ -2,6 +2,13 @@ package io.muster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.placement.directory.Joining;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.placement.map.Layouts;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -9,11 +16,11 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.Envelope;
-import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
-import io.muster.state.Replies;
-import io.muster.state.Slots;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,15 +38,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Real housekeepers and real group states, on simulated time and a network that loses, delays and repeats. */
-final class FakeCluster {
+public final class FakeCluster {
     static final long TICK_MILLIS = 25;
 
     private record Event(long at, long number, Runnable action) {}
 
     final HousekeepingSettings settings = HousekeepingSettings.defaults();
-    final NavigableMap<Integer, FakeNode> nodes = new TreeMap<>();
-    final NavigableMap<Integer, FakeGroup> groups = new TreeMap<>();
-    final SplittableRandom random;
+    public final NavigableMap<Integer, FakeNode> nodes = new TreeMap<>();
+    public final NavigableMap<Integer, FakeGroup> groups = new TreeMap<>();
+    public final SplittableRandom random;
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::number));
     private final Map<Long, Consumer<byte[]>> callers = new HashMap<>();
@@ -56,14 +63,14 @@ final class FakeCluster {
     };
     private final GroupStates states = new GroupStates(SystemTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS);
     private long nextNumber;
-    double faultRate;
-    long now;
-    long copies;
+    public double faultRate;
+    public long now;
+    public long copies;
     long handOvers;
     long directoryCalls;
-    Runnable invariant = () -> {};
+    public Runnable invariant = () -> {};
 
-    FakeCluster(int size, int zones, long seed) {
+    public FakeCluster(int size, int zones, long seed) {
         random = new SplittableRandom(seed);
         ClusterMap genesis = Layouts.founded(size, zones);
         genesis.members().forEach(member -> nodes.put(member.id(), new FakeNode(this, member, genesis)));
@@ -77,7 +84,7 @@ final class FakeCluster {
         group.voters.forEach(node -> nodes.get(node).groups.put(group.id(), group));
     }
 
-    int join() {
+    public int join() {
         Member details = Layouts.member(nodes.lastKey() + 1, 0);
         Joining seat = Joining.fromResult(
                 call(Joining.TYPE, Joining.METHOD, Joining.arguments(details).toArray()));
@@ -86,14 +93,14 @@ final class FakeCluster {
     }
 
     /** Calls a system object as a client would, and returns the value or else the status and its message. */
-    Object call(String type, String method, Object... arguments) {
+    public Object call(String type, String method, Object... arguments) {
         List<Object> answer = begin(type, method, arguments);
         runUntil(() -> !answer.isEmpty());
         return answer.getFirst();
     }
 
     /** The list gets the call's answer when there is one. */
-    List<Object> begin(String type, String method, Object... arguments) {
+    public List<Object> begin(String type, String method, Object... arguments) {
         List<Object> answer = new ArrayList<>();
         runUntil(() -> directory().primary >= 0);
         execute(_ -> true, type, SystemTypes.objectOf(type), method, List.of(arguments), true, result -> {
@@ -107,7 +114,7 @@ final class FakeCluster {
         return answer;
     }
 
-    void execute(
+    public void execute(
             IntPredicate reachable,
             String type,
             String name,
@@ -135,7 +142,7 @@ final class FakeCluster {
     }
 
     /** How the group that owns the slot answers a read in the namespace. */
-    Status statusIn(long generation, int slot) {
+    public Status statusIn(long generation, int slot) {
         Status[] status = new Status[1];
         FakeGroup group = groups.floorEntry(slot).getValue();
         ByteWriter out = new ByteWriter();
@@ -147,14 +154,14 @@ final class FakeCluster {
         return status[0];
     }
 
-    FakeGroup directory() {
+    public FakeGroup directory() {
         return groups.lastEntry().getValue();
     }
 
-    GroupState copyOfDirectory() {
-        GroupState.Image image = directory().state.freeze();
+    public GroupState copyOfDirectory() {
+        GroupState.Snapshot snapshot = directory().state.freeze();
         GroupState.Restorer restorer = states.restorer();
-        Stream.generate(image::nextChunk).takeWhile(chunk -> chunk != null).forEach(restorer::add);
+        Stream.generate(snapshot::nextChunk).takeWhile(chunk -> chunk != null).forEach(restorer::add);
         return restorer.finish();
     }
 
@@ -165,7 +172,7 @@ final class FakeCluster {
                 .orElseThrow();
     }
 
-    ClusterHealth health() {
+    public ClusterHealth health() {
         ClusterMap map =
                 call(SystemTypes.CLUSTER, "map") instanceof byte[] bytes ? ClusterMap.decode(bytes) : newestMap();
         return ClusterHealth.of(
@@ -181,7 +188,7 @@ final class FakeCluster {
         return sender.up && receiver.up && sender.side == receiver.side;
     }
 
-    void after(long millis, Runnable action) {
+    public void after(long millis, Runnable action) {
         events.add(new Event(now + millis, nextNumber++, action));
     }
 
@@ -194,14 +201,14 @@ final class FakeCluster {
         }
     }
 
-    void run(long millis) {
+    public void run(long millis) {
         for (long until = now + millis; now < until; ) {
             tick();
         }
     }
 
     /** Returns how long it took. */
-    long runUntil(BooleanSupplier done) {
+    public long runUntil(BooleanSupplier done) {
         long start = now;
         while (!done.getAsBoolean()) {
             assertThat(now - start).as("simulated time spent waiting").isLessThan(600_000);
@@ -210,7 +217,7 @@ final class FakeCluster {
         return now - start;
     }
 
-    long runUntilHealthy() {
+    public long runUntilHealthy() {
         long start = now;
         while (!health().isHealthy()) {
             assertThat(now - start)

@@ -1,6 +1,7 @@
 package io.muster.placement;
 
-import io.muster.state.GroupState;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.state.api.GroupState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +11,15 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** A group whose replicas share one state. It elects, moves and splits as a real one would, a step at a time. */
-final class FakeGroup {
+public final class FakeGroup {
     private static final long CATCH_UP_MILLIS = 300;
 
-    GroupState state;
+    public GroupState state;
     final List<Integer> voters;
     final Map<Integer, Long> learnersSince = new TreeMap<>();
-    int primary;
+    public int primary;
     long term = 1;
-    long appliedIndex;
+    public long appliedIndex;
     long membershipVersion;
     long followedPlan;
     long callsPerSecond;
@@ -29,7 +30,7 @@ final class FakeGroup {
         this.primary = primary;
     }
 
-    int id() {
+    public int id() {
         return state.start();
     }
 
@@ -45,7 +46,7 @@ final class FakeGroup {
         }
     }
 
-    void lead(int node) {
+    public void lead(int node) {
         term += node == primary ? 0 : 1;
         primary = node;
     }

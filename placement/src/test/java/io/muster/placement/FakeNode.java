@@ -2,6 +2,10 @@ package io.muster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.LocalNode;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Status;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,7 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** A real housekeeper on a node of a {@link FakeCluster}. */
-final class FakeNode implements LocalNode {
+public final class FakeNode implements LocalNode {
     final Map<Integer, Long> lastHeard = new HashMap<>();
     final Set<Integer> peersSentTo = new HashSet<>();
     final NavigableMap<Integer, FakeGroup> groups = new TreeMap<>();
@@ -22,7 +26,7 @@ final class FakeNode implements LocalNode {
     Member self;
     ClusterMap map;
     Housekeeper housekeeper;
-    boolean up;
+    public boolean up;
     int side;
     long messagesSent;
 

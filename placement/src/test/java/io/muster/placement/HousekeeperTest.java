@@ -2,9 +2,15 @@ package io.muster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.state.GroupState;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.gossip.Neighbours;
+import io.muster.placement.map.GossipMessage;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.placement.map.Layouts;
+import io.muster.placement.map.Member;
 import io.muster.state.GroupStates;
-import io.muster.state.Slots;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -69,7 +75,7 @@ class HousekeeperTest {
         int replacement = cluster.join();
         assertThat(cluster.runUntilHealthy()).isLessThan(20_000);
         assertThat(cluster.groups.values())
-                .allMatch(group -> Group.sameNodes(group.voters, List.of(0, 2, replacement)));
+                .allMatch(group -> GroupPlacement.sameNodes(group.voters, List.of(0, 2, replacement)));
     }
 
     @Test
@@ -108,7 +114,7 @@ class HousekeeperTest {
     }
 
     @Test
-    void m5_aDirectoryWithAnOldStateTakesTheNewestMapFromTheNodes() {
+    void aDirectoryWithAnOldStateTakesTheNewestMapFromTheNodes() {
         FakeCluster cluster = new FakeCluster(3, 0, 1);
         cluster.run(1_000);
         GroupState old = cluster.copyOfDirectory();
@@ -139,7 +145,7 @@ class HousekeeperTest {
         FakeCluster cluster = new FakeCluster(6, 0, 1);
         cluster.run(1_000);
         int watcher = new Neighbours(cluster.newestMap()).of(5).getFirst();
-        byte[] accusation = new Message.Silences(Map.of(5, 1_000_000L)).encode();
+        byte[] accusation = new GossipMessage.Silences(Map.of(5, 1_000_000L)).encode();
 
         for (int second = 0; second < 60; second++) {
             cluster.nodes.get(cluster.directory().primary).housekeeper.receive(watcher, accusation);

@@ -1,15 +1,15 @@
 package io.muster.replication;
 
-import io.muster.replication.Message.Vote;
-import io.muster.replication.Message.VoteRequest;
+import io.muster.replication.RaftMessage.Vote;
+import io.muster.replication.RaftMessage.VoteRequest;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** A replica's part in choosing leaders. A pre-vote comes first, so that one that cannot win disturbs nobody (R2). */
+/** A replica's part in choosing leaders. A pre-vote comes first, so that one that cannot win disturbs nobody. */
 final class Election {
-    /** Backups that lose their leader at the same instant stand this far apart, so that they do not split the vote. */
+    /** Followers that lose their leader at the same instant stand this far apart, so that they do not split the vote. */
     private static final long STAGGER_MILLIS = 20;
 
     private static final long FIRST_RETRY_MILLIS = 40;
@@ -162,7 +162,7 @@ final class Election {
         }
     }
 
-    private void send(int node, boolean pre, Message message) {
+    private void send(int node, boolean pre, RaftMessage message) {
         if (pre) {
             state.host.send(node, message);
         } else {

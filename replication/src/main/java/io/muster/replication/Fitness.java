@@ -1,6 +1,6 @@
 package io.muster.replication;
 
-/** How well a backup could lead, from worst to best. */
+/** How well a follower could lead, from worst to best. */
 public enum Fitness {
     /** It is stopping or catching up, or its disk is stalled. */
     UNFIT,

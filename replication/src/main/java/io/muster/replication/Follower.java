@@ -1,7 +1,7 @@
 package io.muster.replication;
 
-import io.muster.replication.Message.Ack;
-import io.muster.replication.Message.Append;
+import io.muster.replication.RaftMessage.Ack;
+import io.muster.replication.RaftMessage.Append;
 
 /** Follows one leader in one term: takes its entries, and acknowledges them once they are durable. */
 final class Follower {

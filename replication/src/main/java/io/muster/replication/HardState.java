@@ -13,7 +13,7 @@ import io.muster.protocol.ByteWriter;
  */
 public record HardState(long term, int votedFor, long commit, long trustedLineage, long trustedAfter, boolean lost) {
     /** A founding replica. It is suspect like any other, since a copy of its folder may come back later. */
-    public static final HardState FOUNDED = new HardState(Position.BIRTH.term(), Replica.NOBODY, 0, 0, 0, false);
+    public static final HardState FOUNDED = new HardState(LogPosition.BIRTH.term(), Replica.NOBODY, 0, 0, 0, false);
 
     /** A replica made from nothing, which may have had an earlier life on this node. */
     public static HardState empty(long term) {
@@ -26,7 +26,7 @@ public record HardState(long term, int votedFor, long commit, long trustedLineag
     }
 
     /** For a replica whose log starts at the position. */
-    public HardState bornAt(Position birth) {
+    public HardState bornAt(LogPosition birth) {
         HardState born = term >= birth.term()
                 ? this
                 : new HardState(birth.term(), Replica.NOBODY, commit, trustedLineage, trustedAfter, lost);

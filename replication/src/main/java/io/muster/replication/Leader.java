@@ -3,10 +3,10 @@ package io.muster.replication;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.protocol.ByteWriter;
-import io.muster.replication.Message.Ack;
-import io.muster.replication.Message.Admission;
-import io.muster.replication.Message.Append;
-import io.muster.replication.Message.TakeOver;
+import io.muster.replication.RaftMessage.Ack;
+import io.muster.replication.RaftMessage.Admission;
+import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.TakeOver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,16 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Leads a group for one term: replicates entries, commits them, confirms reads and hands over. */
 public final class Leader {
-    private static final Comparator<Feed> BY_CLAIM_TO_LEAD =
-            Comparator.<Feed, Fitness>comparing(feed -> feed.fitness).thenComparingLong(feed -> feed.matchIndex);
+    private static final Comparator<Progress> BY_CLAIM_TO_LEAD = Comparator.<Progress, Fitness>comparing(
+                    progress -> progress.fitness)
+            .thenComparingLong(progress -> progress.matchIndex);
 
     /** Electing a slow disk costs more than a stall of this many timeouts, which may only be another slow disk's. */
     private static final int SLOW_HEIR_TIMEOUTS = 4;
 
     private final RaftState state;
     private final Log log;
-    private final List<Feed> feeds = new ArrayList<>();
-    private final List<Feed> voterFeeds = new ArrayList<>();
+    private final List<Progress> followers = new ArrayList<>();
+    private final List<Progress> voterProgress = new ArrayList<>();
     private final long firstIndex;
     private long[] quorumScratch = new long[0];
     private boolean selfVotes;
@@ -42,7 +43,7 @@ public final class Leader {
         this.state = state;
         log = state.log;
         fitAt = state.host.now();
-        matchFeedsToMembership();
+        matchProgressToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
         state.append(new Entry(state.term(), new byte[] {Entry.NEW_TERM}));
         firstIndex = log.lastIndex();
@@ -71,43 +72,43 @@ public final class Leader {
 
     /** A majority still followed this leader after this round began. */
     public long confirmedRound() {
-        return quorum(round, feed -> feed.confirmedRound);
+        return quorum(round, progress -> progress.confirmedRound);
     }
 
-    /** Tells the backups the commit index now, rather than with the next entry or heartbeat. */
+    /** Tells the followers the commit index now, rather than with the next entry or heartbeat. */
     public void announceCommit() {
         announceWanted = true;
     }
 
     /** Members that are silent, recovering, stopping or far behind. */
     public List<Integer> lagging() {
-        return feeds.stream()
-                .filter(feed -> !feed.isFit() || !keepsUp(feed))
-                .map(feed -> feed.node)
+        return followers.stream()
+                .filter(progress -> !progress.isFit() || !keepsUp(progress))
+                .map(progress -> progress.node)
                 .toList();
     }
 
     /** The member has the log up to here, as far as is known. */
     public long matchIndexOf(int node) {
-        Feed feed = feedOf(node);
-        return feed == null ? 0 : feed.matchIndex;
+        Progress progress = progressOf(node);
+        return progress == null ? 0 : progress.matchIndex;
     }
 
     /** Whether some other voter is alive and fit to lead. */
     public boolean hasHeir() {
-        return voterFeeds.stream().anyMatch(feed -> feed.isFit() && isAlive(feed));
+        return voterProgress.stream().anyMatch(progress -> progress.isFit() && isAlive(progress));
     }
 
     /** Starts to make the node the leader, and returns true, if it could take over at once and its disk is no worse. */
     public boolean handOver(int node) {
-        Feed feed = feedOf(node);
-        return feed != null
-                && couldLead(feed)
-                && (feed.fitness == Fitness.FIT || state.host.isDiskSlow())
-                && beginHandOver(feed);
+        Progress progress = progressOf(node);
+        return progress != null
+                && couldLead(progress)
+                && (progress.fitness == Fitness.FIT || state.host.isDiskSlow())
+                && beginHandOver(progress);
     }
 
-    /** Whether the membership may change or the group split: one change at a time, after a commit in this term (M1). */
+    /** Whether the membership may change or the group split: one change at a time, after a commit in this term. */
     public boolean isSettled() {
         return acceptsProposals()
                 && state.commit() >= firstIndex
@@ -124,19 +125,19 @@ public final class Leader {
     void changeMembership(Membership next) {
         state.append(new Entry(
                 state.term(), next.write(new ByteWriter().u8(Entry.MEMBERSHIP)).toArray()));
-        matchFeedsToMembership();
+        matchProgressToMembership();
     }
 
     void handOverToAny(List<Integer> candidates) {
-        voterFeeds.stream()
-                .filter(feed -> candidates.contains(feed.node) && couldLead(feed))
+        voterProgress.stream()
+                .filter(progress -> candidates.contains(progress.node) && couldLead(progress))
                 .max(BY_CLAIM_TO_LEAD)
                 .ifPresent(this::beginHandOver);
     }
 
     void onAck(int from, Ack ack) {
-        Feed feed = feedOf(from);
-        if (feed == null) {
+        Progress progress = progressOf(from);
+        if (progress == null) {
             return;
         }
         ContradictionException.unless(
@@ -144,26 +145,26 @@ public final class Leader {
                 "a backup matches only entries that exist",
                 ack.index(),
                 log.lastIndex());
-        if (ack.life() != feed.life && !log.membership().isVoter(from)) {
-            feed.roundAfterBirth = nextRound();
+        if (ack.life() != progress.life && !log.membership().isVoter(from)) {
+            progress.roundAfterBirth = nextRound();
         }
-        feed.onAck(ack, state.host.now());
+        progress.onAck(ack, state.host.now());
         if (from == successor) {
-            offerTakeOver(feed);
+            offerTakeOver(progress);
         }
     }
 
     void onAdmitted(int node, long life) {
-        Feed feed = feedOf(node);
-        if (feed != null) {
-            feed.admittedLife = life;
+        Progress progress = progressOf(node);
+        if (progress != null) {
+            progress.admittedLife = life;
         }
     }
 
     void onLinkClosed(int node) {
-        Feed feed = feedOf(node);
-        if (feed != null) {
-            feed.fitness = Fitness.UNFIT;
+        Progress progress = progressOf(node);
+        if (progress != null) {
+            progress.fitness = Fitness.UNFIT;
         }
         if (node == successor) {
             successor = Replica.NOBODY;
@@ -185,23 +186,23 @@ public final class Leader {
         long beat = now / state.timing.heartbeatMillis();
         if (beat != lastBeat) {
             lastBeat = beat;
-            feeds.forEach(this::heartbeat);
+            followers.forEach(this::heartbeat);
         }
-        long majorityHeardAt = quorum(now, feed -> feed.supportedAt);
+        long majorityHeardAt = quorum(now, progress -> progress.supportedAt);
         return now - majorityHeardAt < state.timing.electionMillis()
                 && state.committedMembership().has(state.self);
     }
 
-    /** Backups that still hear a leader who cannot hear them would otherwise wait out a whole timeout more. */
+    /** Followers that still hear a leader who cannot hear them would otherwise wait out a whole timeout more. */
     void resign() {
-        voterFeeds.stream()
-                .filter(Feed::isFit)
+        voterProgress.stream()
+                .filter(Progress::isFit)
                 .max(BY_CLAIM_TO_LEAD)
-                .ifPresent(feed -> state.host.send(feed.node, new TakeOver(state.term())));
+                .ifPresent(progress -> state.host.send(progress.node, new TakeOver(state.term())));
     }
 
     void advanceCommit() {
-        long agreed = quorum(state.durableIndex(), feed -> feed.trusted ? feed.matchIndex : 0);
+        long agreed = quorum(state.durableIndex(), progress -> progress.trusted ? progress.matchIndex : 0);
         if (agreed >= firstIndex && agreed > state.commit()) {
             Membership before = state.committedMembership();
             state.commitThrough(agreed);
@@ -210,7 +211,7 @@ public final class Leader {
                 announceCommit();
                 before.everyone().stream()
                         .filter(node -> !after.has(node) && node != state.self)
-                        .forEach(node -> state.host.send(node, Recovery.testimony(state, 0)));
+                        .forEach(node -> state.host.send(node, Recovery.recoveryResponse(state, 0)));
             }
         }
     }
@@ -221,14 +222,14 @@ public final class Leader {
             round++;
         }
         roundWanted = announceWanted = false;
-        for (Feed feed : feeds) {
-            if (mustSend && !maySendEntries(feed)) {
-                sendEmpty(feed, feed.sentIndex, false);
+        for (Progress progress : followers) {
+            if (mustSend && !maySendEntries(progress)) {
+                sendEmpty(progress, progress.sentIndex, false);
             }
-            while (maySendEntries(feed)) {
-                List<Entry> entries = log.entriesAfter(feed.sentIndex, RaftState.MESSAGE_BYTES);
-                send(feed, log.positionAt(feed.sentIndex), entries, false);
-                feed.sentIndex += entries.size();
+            while (maySendEntries(progress)) {
+                List<Entry> entries = log.entriesAfter(progress.sentIndex, RaftState.MESSAGE_BYTES);
+                send(progress, log.positionAt(progress.sentIndex), entries, false);
+                progress.sentIndex += entries.size();
             }
         }
     }
@@ -236,90 +237,97 @@ public final class Leader {
     /** Every member has the log up to here. */
     long trimIndex() {
         long index = state.commit();
-        for (Feed feed : feeds) {
-            index = Math.min(index, feed.matchIndex);
+        for (Progress progress : followers) {
+            index = Math.min(index, progress.matchIndex);
         }
         return index;
     }
 
     @Nullable
-    Feed feedOf(int node) {
-        for (Feed feed : feeds) {
-            if (feed.node == node) {
-                return feed;
+    Progress progressOf(int node) {
+        for (Progress progress : followers) {
+            if (progress.node == node) {
+                return progress;
             }
         }
         return null;
     }
 
-    boolean keepsUp(Feed feed) {
-        return isAlive(feed) && feed.keepsUp(log, state.commit());
+    boolean keepsUp(Progress progress) {
+        return isAlive(progress) && progress.keepsUp(log, state.commit());
     }
 
     /** No caller waits for a catch-up, and a window of it from every group at once would hold up those who do. */
-    private boolean maySendEntries(Feed feed) {
-        return feed.canTakeEntries(log)
-                && (feed.sentIndex >= state.commit()
-                        || !feed.hasEntriesInFlight()
-                        || !state.host.isLinkBusy(feed.node));
+    private boolean maySendEntries(Progress progress) {
+        return progress.canTakeEntries(log)
+                && (progress.sentIndex >= state.commit()
+                        || !progress.hasEntriesInFlight()
+                        || !state.host.isLinkBusy(progress.node));
     }
 
-    private boolean isAlive(Feed feed) {
-        return feed.hasAnswered() && state.host.now() - feed.heardAt < state.timing.electionMillis();
+    private boolean isAlive(Progress progress) {
+        return progress.hasAnswered() && state.host.now() - progress.heardAt < state.timing.electionMillis();
     }
 
-    private boolean couldLead(Feed feed) {
-        return feed.isFit() && keepsUp(feed) && log.membership().isVoter(feed.node);
+    private boolean couldLead(Progress progress) {
+        return progress.isFit() && keepsUp(progress) && log.membership().isVoter(progress.node);
     }
 
     private boolean hasPromptHeir() {
-        return voterFeeds.stream().anyMatch(feed -> feed.fitness == Fitness.FIT && couldLead(feed));
+        return voterProgress.stream().anyMatch(progress -> progress.fitness == Fitness.FIT && couldLead(progress));
     }
 
-    private boolean beginHandOver(Feed feed) {
+    private boolean beginHandOver(Progress progress) {
         long now = state.host.now();
         if (!acceptsProposals() || now < nextHandOverAt) {
             return false;
         }
-        successor = feed.node;
+        successor = progress.node;
         // The last entries may wait for two syncs there, and a slow disk's take up to a timeout each.
-        handOverDeadline = now + (feed.fitness == Fitness.SLOW ? 2 : 1) * state.timing.electionMillis();
+        handOverDeadline = now + (progress.fitness == Fitness.SLOW ? 2 : 1) * state.timing.electionMillis();
         nextHandOverAt = handOverDeadline + state.timing.electionMillis();
-        offerTakeOver(feed);
+        offerTakeOver(progress);
         return true;
     }
 
-    private void offerTakeOver(Feed feed) {
-        if (feed.matchIndex == log.lastIndex()) {
-            state.host.send(feed.node, new TakeOver(state.term()));
+    private void offerTakeOver(Progress progress) {
+        if (progress.matchIndex == log.lastIndex()) {
+            state.host.send(progress.node, new TakeOver(state.term()));
         }
     }
 
-    private void heartbeat(Feed feed) {
-        sendEmpty(feed, feed.matchIndex, true);
-        if (feed.needsSnapshot(log)) {
-            if (isAlive(feed)) {
-                state.host.sendSnapshot(feed.node);
+    private void heartbeat(Progress progress) {
+        sendEmpty(progress, progress.matchIndex, true);
+        if (progress.needsSnapshot(log)) {
+            if (isAlive(progress)) {
+                state.host.sendSnapshot(progress.node);
             }
-        } else if (feed.matchIndex < feed.sentIndex) {
-            sendEmpty(feed, feed.sentIndex, false); // It follows the entries, and so is rejected if they were lost.
+        } else if (progress.matchIndex < progress.sentIndex) {
+            sendEmpty(
+                    progress,
+                    progress.sentIndex,
+                    false); // It follows the entries, and so is rejected if they were lost.
         }
-        // A deposed leader's learner may have been a voter since, and wiped (D3).
-        if (!voterFeeds.contains(feed)
-                && feed.admittedLife != feed.life
-                && keepsUp(feed)
-                && confirmedRound() >= feed.roundAfterBirth) {
-            state.host.send(feed.node, new Admission(state.term(), feed.life));
+        // A deposed leader's learner may have been a voter since, and wiped, so its answer would prove nothing.
+        if (!voterProgress.contains(progress)
+                && progress.admittedLife != progress.life
+                && keepsUp(progress)
+                && confirmedRound() >= progress.roundAfterBirth) {
+            state.host.send(progress.node, new Admission(state.term(), progress.life));
         }
     }
 
-    private void sendEmpty(Feed feed, long afterIndex, boolean urgent) {
-        send(feed, afterIndex < log.base().index() ? Position.NOTHING : log.positionAt(afterIndex), List.of(), urgent);
+    private void sendEmpty(Progress progress, long afterIndex, boolean urgent) {
+        send(
+                progress,
+                afterIndex < log.base().index() ? LogPosition.NOTHING : log.positionAt(afterIndex),
+                List.of(),
+                urgent);
     }
 
-    private void send(Feed feed, Position previous, List<Entry> entries, boolean urgent) {
+    private void send(Progress progress, LogPosition previous, List<Entry> entries, boolean urgent) {
         state.host.send(
-                feed.node,
+                progress.node,
                 new Append(
                         state.term(),
                         previous,
@@ -327,37 +335,39 @@ public final class Leader {
                         state.commit(),
                         trimIndex(),
                         round,
-                        feed.epoch,
+                        progress.epoch,
                         log.membership().version(),
                         urgent));
     }
 
     /** The highest value that a majority of the voters has reached. */
-    private long quorum(long own, ToLongFunction<Feed> reached) {
+    private long quorum(long own, ToLongFunction<Progress> reached) {
         int count = 0;
         if (selfVotes) {
             quorumScratch[count++] = own;
         }
-        for (Feed feed : voterFeeds) {
-            quorumScratch[count++] = reached.applyAsLong(feed);
+        for (Progress progress : voterProgress) {
+            quorumScratch[count++] = reached.applyAsLong(progress);
         }
         Arrays.sort(quorumScratch);
         return quorumScratch[count - log.membership().majority()];
     }
 
-    private void matchFeedsToMembership() {
+    private void matchProgressToMembership() {
         Membership membership = log.membership();
-        feeds.removeIf(feed -> !membership.has(feed.node));
+        followers.removeIf(progress -> !membership.has(progress.node));
         for (int node : membership.everyone()) {
-            if (node != state.self && feedOf(node) == null) {
-                feeds.add(new Feed(node, log.lastIndex(), state.host.now()));
+            if (node != state.self && progressOf(node) == null) {
+                followers.add(new Progress(node, log.lastIndex(), state.host.now()));
             }
         }
         // A first answer takes a round trip, and a learner's support counts only once it has seen its promotion.
         long firstAnswerDue = state.host.now() + state.timing.electionMillis();
-        feeds.stream().filter(feed -> !voterFeeds.contains(feed)).forEach(feed -> feed.supportedAt = firstAnswerDue);
-        voterFeeds.clear();
-        feeds.stream().filter(feed -> membership.isVoter(feed.node)).forEach(voterFeeds::add);
+        followers.stream()
+                .filter(progress -> !voterProgress.contains(progress))
+                .forEach(progress -> progress.supportedAt = firstAnswerDue);
+        voterProgress.clear();
+        followers.stream().filter(progress -> membership.isVoter(progress.node)).forEach(voterProgress::add);
         selfVotes = membership.isVoter(state.self);
         quorumScratch = new long[membership.voters().size()];
     }

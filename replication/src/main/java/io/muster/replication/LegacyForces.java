@@ -1,6 +1,6 @@
 package io.muster.replication;
 
-import io.muster.replication.Message.Testimony;
+import io.muster.replication.RaftMessage.RecoveryResponse;
 import java.util.List;
 
 /**
@@ -19,21 +19,21 @@ public final class LegacyForces {
         return eraOf(term) < eraOf(laterTerm);
     }
 
-    /** Where the log of a split's child starts: at {@link Position#BIRTH}, unless the parent was ever forced. */
-    public static Position birthBy(Entry split) {
-        return new Position(firstTermOf(split.term()) + Position.BIRTH.term(), Position.BIRTH.index());
+    /** Where the log of a split's child starts: at {@link LogPosition#BIRTH}, unless the parent was ever forced. */
+    public static LogPosition birthBy(Entry split) {
+        return new LogPosition(firstTermOf(split.term()) + LogPosition.BIRTH.term(), LogPosition.BIRTH.index());
     }
 
     /**
      * Where the log of a stand-in starts: a forced group's old copy of a range that had been split off it. It is before
      * the birth of the true child, and serves only if it was forced too.
      */
-    public static Position standIn(long termOfCopy, int parent, Entry cession) {
+    public static LogPosition standIn(long termOfCopy, int parent, Entry cession) {
         long chance = eraOf(cession.term()) % (1L << CHANCE_BITS);
-        return new Position(firstTermOf(termOfCopy), 1 + ((long) parent << CHANCE_BITS) + chance);
+        return new LogPosition(firstTermOf(termOfCopy), 1 + ((long) parent << CHANCE_BITS) + chance);
     }
 
-    public static boolean isStandIn(Position position) {
+    public static boolean isStandIn(LogPosition position) {
         return position.index() > 0 && position.term() == firstTermOf(position.term());
     }
 
@@ -41,26 +41,27 @@ public final class LegacyForces {
      * Whether a part of the leader's log, or of a more advanced one, shows that a force has undone what is committed
      * here. A stand-in gives way to any other log.
      */
-    static boolean hasUndone(RaftState state, long theirTerm, Position previous, List<Entry> entries) {
+    static boolean hasUndone(RaftState state, long theirTerm, LogPosition previous, List<Entry> entries) {
         if (previous.index() > state.commit()) {
             return false;
         }
-        Position committed = state.log.positionAt(state.commit());
+        LogPosition committed = state.log.positionAt(state.commit());
         if (isStandIn(committed)) {
-            return !previous.equals(committed) && !previous.equals(Position.NOTHING);
+            return !previous.equals(committed) && !previous.equals(LogPosition.NOTHING);
         } else if (!mayBeUndone(committed.term(), theirTerm)) {
             return false;
         }
         int overlap = (int) Math.min(entries.size(), committed.index() - previous.index());
         long theirs = overlap == 0 ? previous.term() : entries.get(overlap - 1).term();
-        return theirs > committed.term() || !state.log.holds(new Position(theirs, previous.index() + overlap));
+        return theirs > committed.term() || !state.log.holds(new LogPosition(theirs, previous.index() + overlap));
     }
 
     /** Leaves out the members that a log lists if a force may have changed them, or if they are a stand-in's. */
-    static Testimony withoutUndoneMembers(Testimony said, long term) {
-        Position last = said.last();
+    static RecoveryResponse withoutUndoneMembers(RecoveryResponse said, long term) {
+        LogPosition last = said.last();
         return isStandIn(last) || (last.index() > 0 && mayBeUndone(last.term(), term))
-                ? new Testimony(said.term(), said.life(), last, said.standing(), Membership.UNKNOWN, Membership.UNKNOWN)
+                ? new RecoveryResponse(
+                        said.term(), said.life(), last, said.standing(), Membership.UNKNOWN, Membership.UNKNOWN)
                 : said;
     }
 

@@ -20,16 +20,16 @@ public final class Log {
     /** For each entry, the running total of bytes up to and including it. */
     private long[] totals = new long[16];
 
-    private Position base = Position.NOTHING;
+    private LogPosition base = LogPosition.NOTHING;
     private long baseTotal;
     private long lastIndex;
     private Membership latest = Membership.UNKNOWN;
 
-    public Log(Position base, Membership membership) {
+    public Log(LogPosition base, Membership membership) {
         reset(base, membership);
     }
 
-    public Position base() {
+    public LogPosition base() {
         return base;
     }
 
@@ -37,12 +37,12 @@ public final class Log {
         return lastIndex;
     }
 
-    public Position last() {
+    public LogPosition last() {
         return positionAt(lastIndex);
     }
 
-    public Position positionAt(long index) {
-        return new Position(termAt(index), index);
+    public LogPosition positionAt(long index) {
+        return new LogPosition(termAt(index), index);
     }
 
     public long termAt(long index) {
@@ -89,7 +89,7 @@ public final class Log {
         if (index <= base.index()) {
             return;
         }
-        Position newBase = positionAt(index);
+        LogPosition newBase = positionAt(index);
         baseTotal = totalAt(index);
         for (long gone = base.index() + 1; gone <= index; gone++) {
             ring[slot(gone)] = null;
@@ -101,7 +101,7 @@ public final class Log {
     }
 
     /** Whether the log is known to hold this position. Everything up to the base is committed, so it agrees. */
-    boolean holds(Position position) {
+    boolean holds(LogPosition position) {
         return position.index() < base.index()
                 || (position.index() <= lastIndex && termAt(position.index()) == position.term());
     }
@@ -124,7 +124,7 @@ public final class Log {
         latest = memberships.lastEntry().getValue();
     }
 
-    void reset(Position position, Membership membership) {
+    void reset(LogPosition position, Membership membership) {
         Arrays.fill(ring, null);
         base = position;
         lastIndex = position.index();

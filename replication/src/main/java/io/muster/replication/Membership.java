@@ -21,7 +21,7 @@ public record Membership(
         List<Integer> voters,
         List<Integer> learners,
         long admittedLife,
-        List<Position> splits) {
+        List<LogPosition> splits) {
     /** What a replica with no state knows. */
     public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0, List.of());
 
@@ -68,7 +68,7 @@ public record Membership(
         return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0, splits);
     }
 
-    Membership withSplit(Position split) {
+    Membership withSplit(LogPosition split) {
         return new Membership(version, planVersion, voters, learners, admittedLife, plus(splits, split));
     }
 
@@ -88,8 +88,8 @@ public record Membership(
         return new Membership(version, planVersion, readNodes(in), readNodes(in), admittedLife, readSplits(in));
     }
 
-    private static List<Position> readSplits(ByteReader in) {
-        return Stream.generate(() -> Position.read(in)).limit(in.count()).toList();
+    private static List<LogPosition> readSplits(ByteReader in) {
+        return Stream.generate(() -> LogPosition.read(in)).limit(in.count()).toList();
     }
 
     public static void writeNodes(ByteWriter out, List<Integer> nodes) {

@@ -3,16 +3,16 @@ package io.muster.replication;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
-import io.muster.replication.Message.Ack;
-import io.muster.replication.Message.Admission;
-import io.muster.replication.Message.Append;
-import io.muster.replication.Message.Copy;
-import io.muster.replication.Message.Fetch;
-import io.muster.replication.Message.Inquiry;
-import io.muster.replication.Message.TakeOver;
-import io.muster.replication.Message.Testimony;
-import io.muster.replication.Message.Vote;
-import io.muster.replication.Message.VoteRequest;
+import io.muster.replication.RaftMessage.Ack;
+import io.muster.replication.RaftMessage.Admission;
+import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Copy;
+import io.muster.replication.RaftMessage.Fetch;
+import io.muster.replication.RaftMessage.RecoveryRequest;
+import io.muster.replication.RaftMessage.RecoveryResponse;
+import io.muster.replication.RaftMessage.TakeOver;
+import io.muster.replication.RaftMessage.Vote;
+import io.muster.replication.RaftMessage.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,8 +23,8 @@ public final class MessageCodec {
     private static final int VOTE_REQUEST = 2;
     private static final int VOTE = 3;
     private static final int TAKE_OVER = 4;
-    private static final int INQUIRY = 5;
-    private static final int TESTIMONY = 6;
+    private static final int RECOVERY_REQUEST = 5;
+    private static final int RECOVERY_RESPONSE = 6;
     private static final int FETCH = 7;
     private static final int COPY = 8;
     private static final int ADMISSION = 9;
@@ -32,11 +32,11 @@ public final class MessageCodec {
     /** Nodes of an earlier build read any code but 0 as fit. */
     private static final List<Fitness> FITNESS_BY_CODE = List.of(Fitness.UNFIT, Fitness.FIT, Fitness.SLOW);
 
-    private static final List<Standing> STANDINGS = List.of(Standing.values());
+    private static final List<Trust> STANDINGS = List.of(Trust.values());
 
     private MessageCodec() {}
 
-    public static void write(ByteWriter out, Message message) {
+    public static void write(ByteWriter out, RaftMessage message) {
         out.varint(message.term());
         switch (message) {
             case Append m -> {
@@ -58,14 +58,14 @@ public final class MessageCodec {
             case Vote m -> out.u8(VOTE).bool(m.pre()).varint(m.askedTerm()).bool(m.granted());
             case TakeOver _ -> out.u8(TAKE_OVER);
             case Admission m -> out.u8(ADMISSION).i64(m.life());
-            case Inquiry m ->
-                out.u8(INQUIRY)
+            case RecoveryRequest m ->
+                out.u8(RECOVERY_REQUEST)
                         .i64(m.life())
                         .varint(m.membershipVersion())
                         .bool(m.asVoter())
                         .u8(0);
-            case Testimony m -> {
-                m.last().write(out.u8(TESTIMONY).i64(m.life()));
+            case RecoveryResponse m -> {
+                m.last().write(out.u8(RECOVERY_RESPONSE).i64(m.life()));
                 m.committed().write(out.u8(STANDINGS.indexOf(m.standing())));
                 m.latest().write(out);
             }
@@ -78,14 +78,14 @@ public final class MessageCodec {
         }
     }
 
-    public static Message read(ByteReader in) {
+    public static RaftMessage read(ByteReader in) {
         long term = in.varint();
         int kind = in.u8();
         return switch (kind) {
             case APPEND ->
                 new Append(
                         term,
-                        Position.read(in),
+                        LogPosition.read(in),
                         readEntries(in),
                         in.varint(),
                         in.varint(),
@@ -104,25 +104,26 @@ public final class MessageCodec {
                         in.bool(),
                         FITNESS_BY_CODE.get(in.upTo(FITNESS_BY_CODE.size() - 1)),
                         in.bool());
-            case VOTE_REQUEST -> new VoteRequest(term, in.bool(), Position.read(in));
+            case VOTE_REQUEST -> new VoteRequest(term, in.bool(), LogPosition.read(in));
             case VOTE -> new Vote(term, in.bool(), in.varint(), in.bool());
             case TAKE_OVER -> new TakeOver(term);
             case ADMISSION -> new Admission(term, in.i64());
-            case INQUIRY -> {
-                Inquiry inquiry = new Inquiry(term, in.i64(), in.varint(), in.bool());
+            case RECOVERY_REQUEST -> {
+                RecoveryRequest recoveryRequest = new RecoveryRequest(term, in.i64(), in.varint(), in.bool());
                 in.u8(); // Spare, but nodes of an earlier build send and expect it.
-                yield inquiry;
+                yield recoveryRequest;
             }
-            case TESTIMONY ->
-                new Testimony(
+            case RECOVERY_RESPONSE ->
+                new RecoveryResponse(
                         term,
                         in.i64(),
-                        Position.read(in),
+                        LogPosition.read(in),
                         STANDINGS.get(in.upTo(STANDINGS.size() - 1)),
                         Membership.read(in),
                         Membership.read(in));
             case FETCH -> new Fetch(term, in.i64(), in.varint());
-            case COPY -> new Copy(term, in.i64(), Position.read(in), readEntries(in), in.varint(), Position.read(in));
+            case COPY ->
+                new Copy(term, in.i64(), LogPosition.read(in), readEntries(in), in.varint(), LogPosition.read(in));
             default -> throw new MalformedException("unknown replication message " + kind);
         };
     }

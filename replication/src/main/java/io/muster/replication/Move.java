@@ -18,9 +18,9 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
             return;
         }
         for (int learner : now.learners()) {
-            Feed feed = Objects.requireNonNull(leader.feedOf(learner));
-            if (leader.keepsUp(feed) && feed.admittedLife == feed.life) {
-                leader.changeMembership(now.withVoter(learner, feed.life, planVersion));
+            Progress progress = Objects.requireNonNull(leader.progressOf(learner));
+            if (leader.keepsUp(progress) && progress.admittedLife == progress.life) {
+                leader.changeMembership(now.withVoter(learner, progress.life, planVersion));
                 return;
             }
         }
@@ -49,7 +49,7 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
     }
 
     private boolean isHealthy(int node) {
-        Feed feed = leader.feedOf(node);
-        return feed == null || (feed.trusted && leader.keepsUp(feed));
+        Progress progress = leader.progressOf(node);
+        return progress == null || (progress.trusted && leader.keepsUp(progress));
     }
 }

@@ -32,7 +32,7 @@ final class RaftState {
 
     private record Write(long ticket, long index) {}
 
-    private record Held(long ticket, int node, Message message) {}
+    private record Held(long ticket, int node, RaftMessage message) {}
 
     RaftState(int self, ReplicaHost host, Timing timing, HardState saved, Log log, long durableIndex) {
         this.self = self;
@@ -71,8 +71,8 @@ final class RaftState {
         return lost;
     }
 
-    Standing standing() {
-        return lost ? Standing.LOST : isTrusted() || host.isDiskProven() ? Standing.TRUSTED : Standing.SUSPECT;
+    Trust standing() {
+        return lost ? Trust.LOST : isTrusted() || host.isDiskProven() ? Trust.TRUSTED : Trust.SUSPECT;
     }
 
     /**
@@ -167,7 +167,7 @@ final class RaftState {
         long index = previousIndex;
         for (Entry entry : entries) {
             index++;
-            if (log.holds(new Position(entry.term(), index))) {
+            if (log.holds(new LogPosition(entry.term(), index))) {
                 continue;
             }
             if (index <= log.lastIndex()) {
@@ -181,7 +181,7 @@ final class RaftState {
     }
 
     /** Gives up this replica's data, and returns true, if this part of a better log shows that it was undone. */
-    boolean giveWayTo(long theirTerm, Position previous, List<Entry> entries) {
+    boolean giveWayTo(long theirTerm, LogPosition previous, List<Entry> entries) {
         boolean undone = LegacyForces.hasUndone(this, theirTerm, previous, entries);
         if (undone) {
             host.superseded(term);
@@ -190,7 +190,7 @@ final class RaftState {
     }
 
     /** Moves to a snapshot whose adoption has just been written. */
-    void install(Position position, Membership membership) {
+    void install(LogPosition position, Membership membership) {
         if (log.holds(position)) {
             log.trimThrough(position.index());
         } else {
@@ -202,7 +202,7 @@ final class RaftState {
     }
 
     /** Sends once everything written so far is durable, as a vote or a request for one must be. */
-    void sendWhenDurable(int node, Message message) {
+    void sendWhenDurable(int node, RaftMessage message) {
         held.add(new Held(host.written(), node, message));
     }
 

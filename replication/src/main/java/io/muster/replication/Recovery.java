@@ -1,9 +1,9 @@
 package io.muster.replication;
 
-import io.muster.replication.Message.Copy;
-import io.muster.replication.Message.Fetch;
-import io.muster.replication.Message.Inquiry;
-import io.muster.replication.Message.Testimony;
+import io.muster.replication.RaftMessage.Copy;
+import io.muster.replication.RaftMessage.Fetch;
+import io.muster.replication.RaftMessage.RecoveryRequest;
+import io.muster.replication.RaftMessage.RecoveryResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a replica whose disk may be old or empty safe to count again (D1-D5). Whatever an earlier life promised, some
+ * Makes a replica whose disk may be old or empty safe to count again. Whatever an earlier life promised, some
  * other voter knows of it: so this one hears from every other voter, takes the highest term, and makes its log at
- * least as advanced as theirs. A leader's feed does the copying if there is a leader.
+ * least as advanced as theirs. If there is a leader, it does the copying.
  *
  * <p>A voter that has lost its data is no witness: what it shared with one other voter alone rests on that one's disk. So
  * while any is lost, recovery needs trusted voters that every majority includes.
@@ -25,7 +25,7 @@ final class Recovery {
     private static final long DONOR_SILENCE_MILLIS = 2000;
 
     private final RaftState state;
-    private final Map<Integer, Testimony> testimonies = new TreeMap<>();
+    private final Map<Integer, RecoveryResponse> responses = new TreeMap<>();
     private final Map<Integer, Membership> proposed = new TreeMap<>();
     private final Set<Integer> acquaintances = new TreeSet<>();
     private Membership committed = Membership.UNKNOWN;
@@ -37,22 +37,20 @@ final class Recovery {
 
     Recovery(RaftState state) {
         this.state = state;
-        learnMemberships(state.self, testimony(state, state.life));
+        learnMemberships(state.self, recoveryResponse(state, state.life));
     }
 
     /** The log's end is the one in memory: an entry that is not yet durable may have been acknowledged elsewhere. */
-    static Testimony testimony(RaftState state, long inquirerLife) {
+    static RecoveryResponse recoveryResponse(RaftState state, long inquirerLife) {
         Log log = state.log;
-        Testimony testimony = new Testimony(
+        RecoveryResponse recoveryResponse = new RecoveryResponse(
                 state.term(),
                 inquirerLife,
                 log.last(),
-                state.standing() == Standing.TRUSTED && state.lacksSecondWitness()
-                        ? Standing.SUSPECT
-                        : state.standing(),
+                state.standing() == Trust.TRUSTED && state.lacksSecondWitness() ? Trust.SUSPECT : state.standing(),
                 state.committedMembership(),
                 log.membership());
-        return LegacyForces.withoutUndoneMembers(testimony, log.last().term());
+        return LegacyForces.withoutUndoneMembers(recoveryResponse, log.last().term());
     }
 
     /** A replica with no state learns whom to ask from those who write to it. */
@@ -62,11 +60,11 @@ final class Recovery {
         }
     }
 
-    void onTestimony(int from, Testimony testimony) {
-        Position last = testimony.last();
+    void onRecoveryResponse(int from, RecoveryResponse recoveryResponse) {
+        LogPosition last = recoveryResponse.last();
         // A member keeps undone data until there is a leader: the others cannot recover beside a lost replica.
-        boolean isOutsider = !testimony.latest().has(state.self);
-        if (testimony.life() != state.life
+        boolean isOutsider = !recoveryResponse.latest().has(state.self);
+        if (recoveryResponse.life() != state.life
                 || (isOutsider && state.log.last().isBefore(last) && state.giveWayTo(last.term(), last, List.of()))) {
             return;
         }
@@ -74,15 +72,15 @@ final class Recovery {
             donorHeardAt = state.host.now();
         }
         Set<Integer> asked = witnesses();
-        testimonies.merge(from, testimony, Recovery::moreUseful);
-        learnMemberships(from, testimony);
+        responses.merge(from, recoveryResponse, Recovery::moreUseful);
+        learnMemberships(from, recoveryResponse);
         if (!asked.containsAll(witnesses())) {
             nextAskAt = 0;
         }
     }
 
     void forget(int witness) {
-        testimonies.remove(witness);
+        responses.remove(witness);
         nextAskAt = 0;
     }
 
@@ -91,14 +89,14 @@ final class Recovery {
         if (state.log.membership().admittedLife() == state.life) {
             return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
         }
-        learnMemberships(state.self, testimony(state, state.life));
+        learnMemberships(state.self, recoveryResponse(state, state.life));
         askIfDue();
         if (!hasEnoughWitnesses()) {
             return false;
         }
         int best = Replica.NOBODY;
-        Position target = Position.BIRTH;
-        for (Map.Entry<Integer, Testimony> witness : testimonies.entrySet()) {
+        LogPosition target = LogPosition.BIRTH;
+        for (Map.Entry<Integer, RecoveryResponse> witness : responses.entrySet()) {
             if (!witness.getValue().last().isBefore(target)) {
                 best = witness.getKey();
                 target = witness.getValue().last();
@@ -117,7 +115,7 @@ final class Recovery {
         return !silent.isEmpty() || hasEnoughWitnesses()
                 ? silent
                 : witnesses().stream()
-                        .filter(node -> standingOf(node) != Standing.TRUSTED)
+                        .filter(node -> standingOf(node) != Trust.TRUSTED)
                         .toList();
     }
 
@@ -162,9 +160,9 @@ final class Recovery {
      * Any answer to this life will do. The earliest position is a target that holds still under load, and one that the
      * witness still has if it crashes and loses its unsynced tail.
      */
-    private static Testimony moreUseful(Testimony old, Testimony fresh) {
+    private static RecoveryResponse moreUseful(RecoveryResponse old, RecoveryResponse fresh) {
         int gain = fresh.standing().compareTo(old.standing());
-        boolean isGone = fresh.standing() == Standing.LOST; // What it had can no longer be copied from it.
+        boolean isGone = fresh.standing() == Trust.LOST; // What it had can no longer be copied from it.
         return isGone || gain > 0 || (gain == 0 && fresh.last().isBefore(old.last())) ? fresh : old;
     }
 
@@ -193,7 +191,7 @@ final class Recovery {
         nextAskAt = state.host.now() + ASK_EVERY_MILLIS;
         boolean knowsVoters = committed.version() > 0;
         for (int node : knowsVoters ? witnesses() : acquaintances) {
-            state.host.send(node, new Inquiry(state.term(), state.life, committed.version(), knowsVoters));
+            state.host.send(node, new RecoveryRequest(state.term(), state.life, committed.version(), knowsVoters));
         }
     }
 
@@ -205,35 +203,36 @@ final class Recovery {
     }
 
     private boolean isAnyTrusted() {
-        return memberships().anyMatch(membership -> count(membership, Standing.TRUSTED) > 0);
+        return memberships().anyMatch(membership -> count(membership, Trust.TRUSTED) > 0);
     }
 
     private boolean coversItsLosses(Membership membership) {
-        return count(membership, Standing.LOST) == 0 || membership.isInEveryQuorum(count(membership, Standing.TRUSTED));
+        return count(membership, Trust.LOST) == 0 || membership.isInEveryQuorum(count(membership, Trust.TRUSTED));
     }
 
     private boolean hasIntactQuorum(Membership membership) {
         return membership.isInEveryQuorum(membership.voters().stream()
-                .filter(node ->
-                        (node == state.self || testimonies.containsKey(node)) && standingOf(node) != Standing.LOST)
+                .filter(node -> (node == state.self || responses.containsKey(node)) && standingOf(node) != Trust.LOST)
                 .count());
     }
 
-    private long count(Membership membership, Standing standing) {
+    private long count(Membership membership, Trust standing) {
         return membership.voters().stream()
                 .filter(node -> standingOf(node) == standing)
                 .count();
     }
 
-    private Standing standingOf(int node) {
-        Testimony testimony = testimonies.get(node);
-        return node == state.self ? state.standing() : testimony == null ? Standing.SUSPECT : testimony.standing();
+    private Trust standingOf(int node) {
+        RecoveryResponse recoveryResponse = responses.get(node);
+        return node == state.self
+                ? state.standing()
+                : recoveryResponse == null ? Trust.SUSPECT : recoveryResponse.standing();
     }
 
     private List<Integer> silentWitnesses() {
         Set<Integer> excused = excused();
         return witnesses().stream()
-                .filter(node -> !testimonies.containsKey(node) && (excused == null || !excused.contains(node)))
+                .filter(node -> !responses.containsKey(node) && (excused == null || !excused.contains(node)))
                 .toList();
     }
 
@@ -245,10 +244,10 @@ final class Recovery {
         return state.isLost() ? null : state.host.isDiskProven() ? witnesses() : state.host.excusedWitnesses();
     }
 
-    private void learnMemberships(int from, Testimony testimony) {
-        proposed.put(from, testimony.latest());
-        if (testimony.committed().version() > committed.version()) {
-            committed = testimony.committed();
+    private void learnMemberships(int from, RecoveryResponse recoveryResponse) {
+        proposed.put(from, recoveryResponse.latest());
+        if (recoveryResponse.committed().version() > committed.version()) {
+            committed = recoveryResponse.committed();
         }
     }
 

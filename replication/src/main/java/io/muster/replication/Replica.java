@@ -1,15 +1,15 @@
 package io.muster.replication;
 
-import io.muster.replication.Message.Ack;
-import io.muster.replication.Message.Admission;
-import io.muster.replication.Message.Append;
-import io.muster.replication.Message.Copy;
-import io.muster.replication.Message.Fetch;
-import io.muster.replication.Message.Inquiry;
-import io.muster.replication.Message.TakeOver;
-import io.muster.replication.Message.Testimony;
-import io.muster.replication.Message.Vote;
-import io.muster.replication.Message.VoteRequest;
+import io.muster.replication.RaftMessage.Ack;
+import io.muster.replication.RaftMessage.Admission;
+import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Copy;
+import io.muster.replication.RaftMessage.Fetch;
+import io.muster.replication.RaftMessage.RecoveryRequest;
+import io.muster.replication.RaftMessage.RecoveryResponse;
+import io.muster.replication.RaftMessage.TakeOver;
+import io.muster.replication.RaftMessage.Vote;
+import io.muster.replication.RaftMessage.VoteRequest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +91,7 @@ public final class Replica {
         return leader != null ? leader.trimIndex() : follower != null ? follower.trimIndex() : 0;
     }
 
-    public void receive(int from, Message message) {
+    public void receive(int from, RaftMessage message) {
         observeTerm(message.term());
         if (recovery != null) {
             recovery.meet(from);
@@ -111,12 +111,13 @@ public final class Replica {
                 }
             }
             case Admission admission -> onAdmission(from, admission);
-            case Inquiry inquiry -> {
-                newestMembershipSeen =
-                        Math.max(newestMembershipSeen, inquiry.asVoter() ? inquiry.membershipVersion() : 0);
-                host.send(from, Recovery.testimony(state, inquiry.life()));
+            case RecoveryRequest recoveryRequest -> {
+                newestMembershipSeen = Math.max(
+                        newestMembershipSeen, recoveryRequest.asVoter() ? recoveryRequest.membershipVersion() : 0);
+                host.send(from, Recovery.recoveryResponse(state, recoveryRequest.life()));
             }
-            case Testimony testimony -> onTestimony(from, LegacyForces.withoutUndoneMembers(testimony, term()));
+            case RecoveryResponse recoveryResponse ->
+                onRecoveryResponse(from, LegacyForces.withoutUndoneMembers(recoveryResponse, term()));
             case Fetch fetch -> Recovery.onFetch(state, from, fetch);
             case Copy copy -> {
                 if (recovery != null && follower == null) {
@@ -242,12 +243,12 @@ public final class Replica {
     }
 
     /** Whether a snapshot at this position would bring the replica forward. */
-    public boolean wantsSnapshot(Position position) {
+    public boolean wantsSnapshot(LogPosition position) {
         return leader == null && position.index() > commit();
     }
 
     /** Whether the entries after a snapshot's position are still good. */
-    public boolean holds(Position position) {
+    public boolean holds(LogPosition position) {
         return state.log.holds(position);
     }
 
@@ -257,7 +258,7 @@ public final class Replica {
     }
 
     /** Moves to a wanted snapshot whose adoption has just been written. */
-    public void install(Position position, Membership membership) {
+    public void install(LogPosition position, Membership membership) {
         state.install(position, membership);
     }
 
@@ -298,15 +299,15 @@ public final class Replica {
         }
     }
 
-    private void onTestimony(int from, Testimony testimony) {
-        Membership committed = testimony.committed();
+    private void onRecoveryResponse(int from, RecoveryResponse recoveryResponse) {
+        Membership committed = recoveryResponse.committed();
         if (committed.version() > 0
                 && !committed.has(state.self)
-                && !testimony.latest().has(state.self)
+                && !recoveryResponse.latest().has(state.self)
                 && isNewest(committed)) {
             host.removed(committed);
         } else if (recovery != null) {
-            recovery.onTestimony(from, testimony);
+            recovery.onRecoveryResponse(from, recoveryResponse);
         }
     }
 
@@ -322,11 +323,11 @@ public final class Replica {
         Stream.concat(membership.everyone().stream(), host.plannedNodes().stream())
                 .distinct()
                 .filter(node -> node != state.self)
-                .forEach(node ->
-                        host.send(node, new Inquiry(term(), state.life, committed.version(), committed.isVoter(node))));
+                .forEach(node -> host.send(
+                        node, new RecoveryRequest(term(), state.life, committed.version(), committed.isVoter(node))));
     }
 
-    /** Slightly sooner than this replica's own timeout, so that the first backup to stand is not turned down. */
+    /** Slightly sooner than this replica's own timeout, so that the first follower to stand is not turned down. */
     private boolean hasLiveLeader() {
         return leader != null
                 || (follower != null

@@ -12,7 +12,7 @@ public interface ReplicaHost {
 
     RandomGenerator random();
 
-    void send(int node, Message message);
+    void send(int node, RaftMessage message);
 
     /** Whether much that was sent to the node has not left yet. */
     default boolean isLinkBusy(int node) {

@@ -3,12 +3,12 @@ package io.muster.replication;
 /**
  * How quickly silence is taken for death. Safety never depends on it.
  *
- * @param electionMillis the silence after which a backup looks for a new primary
+ * @param electionMillis the silence after which a follower looks for a new primary
  */
 public record Timing(long heartbeatMillis, long electionMillis) {
     public static final Timing DEFAULT = new Timing(100, 500);
 
-    /** For a primary that has not kept its backup waiting of late. */
+    /** For a primary that has not kept its follower waiting of late. */
     long shortElectionMillis() {
         return electionMillis * 3 / 5;
     }

@@ -120,10 +120,10 @@ final class FakeGroup {
 
         /** Takes the other's state as it is now, to be installed later. The entries stand in for a snapshot's bytes. */
         Runnable snapshotOf(Host sender) {
-            Position position = sender.replica.log().positionAt(sender.replica.commit());
+            LogPosition position = sender.replica.log().positionAt(sender.replica.commit());
             Membership membership = sender.replica.log().membershipAt(position.index());
             List<Entry> covered =
-                    List.copyOf(sender.entries.subList(0, (int) (position.index() - Position.BIRTH.index())));
+                    List.copyOf(sender.entries.subList(0, (int) (position.index() - LogPosition.BIRTH.index())));
             return () -> {
                 entries = new ArrayList<>(covered);
                 replica.observeTerm(position.term());
@@ -142,7 +142,7 @@ final class FakeGroup {
         }
 
         void restartProcess() {
-            Log log = new Log(Position.BIRTH, founders);
+            Log log = new Log(LogPosition.BIRTH, founders);
             entries.forEach(log::append);
             replica = new Replica(id, this, Timing.DEFAULT, hardState, log, true);
         }
@@ -170,7 +170,7 @@ final class FakeGroup {
 
         List<Integer> committed() {
             return entries.stream()
-                    .limit(replica.commit() - Position.BIRTH.index())
+                    .limit(replica.commit() - LogPosition.BIRTH.index())
                     .filter(entry -> entry.kind() == Entry.FIRST_COMMAND)
                     .map(entry -> entry.body().u8())
                     .toList();
@@ -195,7 +195,7 @@ final class FakeGroup {
         }
 
         @Override
-        public void send(int node, Message message) {
+        public void send(int node, RaftMessage message) {
             ByteWriter out = new ByteWriter();
             MessageCodec.write(out, message);
             inFlight.add(new Letter(id, node, out.toArray()));
@@ -208,7 +208,7 @@ final class FakeGroup {
 
         @Override
         public void append(long index, Entry entry) {
-            entries.subList((int) (index - Position.BIRTH.index() - 1), entries.size())
+            entries.subList((int) (index - LogPosition.BIRTH.index() - 1), entries.size())
                     .clear();
             entries.add(entry);
             written++;

@@ -3,8 +3,8 @@ package io.muster.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.replication.FakeGroup.Host;
-import io.muster.replication.Message.Append;
-import io.muster.replication.Message.Vote;
+import io.muster.replication.RaftMessage.Append;
+import io.muster.replication.RaftMessage.Vote;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -12,7 +12,7 @@ import net.jqwik.api.constraints.IntRange;
 class MessageCodecTest {
     @Property(tries = 5000, seed = "1")
     void anyBytesAreRefusedOrMakeAMessageThatEncodesStably(@ForAll @IntRange(max = 10) int kind, @ForAll byte[] body) {
-        Message message;
+        RaftMessage message;
         try {
             message = MessageCodec.read(
                     new ByteReader(new ByteWriter().varint(3).u8(kind).raw(body).toArray()));
@@ -24,7 +24,7 @@ class MessageCodecTest {
         assertThat(encode(MessageCodec.read(new ByteReader(encoded)))).isEqualTo(encoded);
     }
 
-    private static byte[] encode(Message message) {
+    private static byte[] encode(RaftMessage message) {
         ByteWriter out = new ByteWriter();
         MessageCodec.write(out, message);
         return out.toArray();

@@ -24,7 +24,7 @@ class ReplicaTest {
     }
 
     @Test
-    void d7_anEntryCommitsOnlyOnceAMajorityHasSyncedIt() {
+    void anEntryCommitsOnlyOnceAMajorityHasSyncedIt() {
         b.diskHangs = c.diskHangs = true;
         commit(a, 7);
         assertThat(a.committed()).isEmpty();
@@ -34,7 +34,7 @@ class ReplicaTest {
     }
 
     @Test
-    void r1_aCutOffLeaderConfirmsNoReadAndItsEntriesAreReplaced() {
+    void aCutOffLeaderConfirmsNoReadAndItsEntriesAreReplaced() {
         group.isolate(a.id);
         Leader deposed = a.replica.leader();
         long round = deposed.nextRound();
@@ -50,7 +50,7 @@ class ReplicaTest {
     }
 
     @Test
-    void r2_aBackupThatCannotHearTheLeaderDoesNotUnseatIt() {
+    void aFollowerThatCannotHearTheLeaderDoesNotUnseatIt() {
         long term = a.replica.term();
         group.cuts.add(List.of(a.id, c.id));
         group.run(10_000);
@@ -61,7 +61,7 @@ class ReplicaTest {
     }
 
     @Test
-    void r3_aLeaderWhoseDiskHangsHandsOver() {
+    void aLeaderWhoseDiskHangsHandsOver() {
         a.diskHangs = true;
         group.run(100);
         assertThat(group.leaders()).hasSize(1).doesNotContain(a);
@@ -111,7 +111,7 @@ class ReplicaTest {
     }
 
     @Test
-    void d1_anEmptyDiskDoesNotVote() {
+    void anEmptyDiskDoesNotVote() {
         commitOnAAndBAloneThen(b::wipe);
         assertThat(group.leaders())
                 .as("nothing shows that the rebooted disks are current")
@@ -123,14 +123,14 @@ class ReplicaTest {
     }
 
     @Test
-    void d2_anOldDiskDoesNotVote() {
+    void anOldDiskDoesNotVote() {
         FakeGroup.Disk old = b.copyDisk();
         commitOnAAndBAloneThen(() -> b.putBack(old));
         assertThat(group.hosts).allSatisfy(host -> assertThat(host.committed()).containsExactly(7));
     }
 
     @Test
-    void d5_twoEmptyDisksServeNothing() {
+    void twoEmptyDisksServeNothing() {
         commit(a, 7);
         for (Host wiped : List.of(b, c)) {
             wiped.wipe();
@@ -223,7 +223,7 @@ class ReplicaTest {
     }
 
     @Test
-    void o4_aBusyLinkSlowsACatchUpButDoesNotStopIt() {
+    void aBusyLinkSlowsACatchUpButDoesNotStopIt() {
         c.stop();
         byte[] large = new byte[RaftState.MESSAGE_BYTES];
         large[0] = Entry.FIRST_COMMAND;
@@ -242,7 +242,7 @@ class ReplicaTest {
     }
 
     @Test
-    void m1_aDeadVoterIsReplacedOneStepAtATime() {
+    void aDeadVoterIsReplacedOneStepAtATime() {
         c.stop();
         Host d = newcomer();
         List<Integer> sizes = new ArrayList<>();
@@ -265,7 +265,7 @@ class ReplicaTest {
     }
 
     @Test
-    void d3_aDeposedLeaderCannotVouchForAWipedVoterThatItTakesForALearner() {
+    void aDeposedLeaderCannotVouchForAWipedVoterThatItTakesForALearner() {
         Host d = newcomer();
         moveTo(a, a, b, d);
         Runnable resumeA = a.pause();
@@ -295,7 +295,7 @@ class ReplicaTest {
     }
 
     @Test
-    void d5_aWipedVoterStaysLostWhenItGetsASnapshotFromBeforeItsPromotion() {
+    void aWipedVoterStaysLostWhenItGetsASnapshotFromBeforeItsPromotion() {
         Host d = newcomer();
         moveTo(a, a, b, d);
         Runnable installEarlySnapshot = d.snapshotOf(a);
@@ -315,7 +315,7 @@ class ReplicaTest {
     }
 
     @Test
-    void m1_aNewcomerThatMissesItsPromotionDoesNotCountAsASecondLostDisk() {
+    void aNewcomerThatMissesItsPromotionDoesNotCountAsASecondLostDisk() {
         FakeGroup growing = new FakeGroup(2);
         Host first = growing.host(0);
         Host second = growing.host(1);
@@ -341,7 +341,7 @@ class ReplicaTest {
     }
 
     @Test
-    void d7_aLoneVoterNeverLeadsOneTermTwice() {
+    void aLoneVoterNeverLeadsOneTermTwice() {
         FakeGroup growing = new FakeGroup(1);
         Host voter = growing.host(0);
         Host learner = growing.add();

@@ -2,6 +2,7 @@ package io.muster.server;
 
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
+import io.muster.server.net.StartFailure;
 import io.muster.server.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;

@@ -1,13 +1,14 @@
 package io.muster.server;
 
-import io.muster.node.Seat;
+import io.muster.node.identity.NodeIdentity;
 import io.muster.server.net.Fatal;
-import io.muster.storage.FileDisk;
-import io.muster.storage.LogStore;
+import io.muster.server.net.StartFailure;
 import io.muster.storage.Store;
 import io.muster.storage.StoreSettings;
 import io.muster.storage.StoreThreads;
-import io.muster.storage.UnusableFolderException;
+import io.muster.storage.disk.FileDisk;
+import io.muster.storage.disk.UnusableFolderException;
+import io.muster.storage.log.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -65,8 +66,8 @@ final class DataFolder implements AutoCloseable {
 
     /** Null for a blank folder. */
     @Nullable
-    Seat seat() {
-        return Seat.load(contents);
+    NodeIdentity identity() {
+        return NodeIdentity.load(contents);
     }
 
     @Override

@@ -1,11 +1,12 @@
 package io.muster.server;
 
-import io.muster.node.Seat;
 import io.muster.node.identity.Founder;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Genesis;
-import io.muster.placement.Member;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.placement.plan.Genesis;
 import io.muster.server.net.Address;
+import io.muster.server.net.StartFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -20,13 +21,13 @@ public final class Founding {
     private final ClusterMap map;
 
     /** Throws {@link IllegalArgumentException} for a bad id or list. The order of the founders does not matter. */
-    public Founding(String clusterId, List<Whereabouts> founders) {
+    public Founding(String clusterId, List<NodeLocation> founders) {
         if (!CLUSTER_ID.matcher(clusterId).matches()) {
             throw new IllegalArgumentException("a cluster's name is 1 to 64 letters, digits, '.', '_' or '-'");
         }
         Comparator<Address> byHostThenPort = Comparator.comparing(Address::host).thenComparingInt(Address::port);
-        List<Whereabouts> sorted = founders.stream()
-                .sorted(Comparator.comparing(Whereabouts::address, byHostThenPort))
+        List<NodeLocation> sorted = founders.stream()
+                .sorted(Comparator.comparing(NodeLocation::address, byHostThenPort))
                 .toList();
         map = Genesis.plan(
                 clusterId,
@@ -42,8 +43,9 @@ public final class Founding {
             throw new IllegalArgumentException(founder + " is not one of the members");
         }
         try (FolderEdit edit = new FolderEdit(data)) {
-            Seat seat = edit.folder.seat();
-            String existing = seat != null ? seat.map().clusterId() : Founder.plannedName(edit.folder.contents());
+            NodeIdentity identity = edit.folder.identity();
+            String existing =
+                    identity != null ? identity.map().clusterId() : Founder.plannedName(edit.folder.contents());
             if (existing != null) {
                 throw new StartFailure(data + " already belongs to cluster " + existing);
             }

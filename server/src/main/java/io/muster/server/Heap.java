@@ -1,7 +1,7 @@
 package io.muster.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.muster.objects.Footprint;
+import io.muster.objects.values.Footprint;
 import java.lang.management.ManagementFactory;
 
 /** How this JVM lays out its heap. */

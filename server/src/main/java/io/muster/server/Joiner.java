@@ -2,13 +2,14 @@ package io.muster.server;
 
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
-import io.muster.node.Seat;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Joining;
-import io.muster.placement.Member;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.placement.directory.Joining;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.server.net.Address;
+import io.muster.server.net.StartFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds a blank node its seat in a running cluster. It waits for as long as that takes, and never founds one. */
+/** Finds a blank node its identity in a running cluster. It waits for as long as that takes, and never founds one. */
 final class Joiner {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
     private static final Duration DEADLINE = Duration.ofSeconds(2);
@@ -32,10 +33,10 @@ final class Joiner {
         this.listener = listener;
         this.members = members;
         this.settings = settings;
-        address = settings.whereabouts().address().toString();
+        address = settings.location().address().toString();
     }
 
-    Seat join() {
+    NodeIdentity join() {
         for (int attempt = 0; ; attempt++) {
             try (Muster member = clientOf(members)) {
                 return askThrough(member, true);
@@ -56,7 +57,7 @@ final class Joiner {
 
     /** One attempt, in which only the directory's own word counts. Null if it did not answer. */
     @Nullable
-    Seat joinIfAdmitted() {
+    NodeIdentity joinIfAdmitted() {
         try (Muster member = clientOf(members)) {
             return askThrough(member, false);
         } catch (MusterException _) {
@@ -73,10 +74,10 @@ final class Joiner {
         }
     }
 
-    private Seat askThrough(Muster member, boolean mayGoByMap) {
+    private NodeIdentity askThrough(Muster member, boolean mayGoByMap) {
         Joining joined = joinThrough(member, mayGoByMap);
         LOG.info("Joined cluster {} as node {}", joined.map().clusterId(), joined.node());
-        return new Seat(joined.node(), joined.map());
+        return new NodeIdentity(joined.node(), joined.map());
     }
 
     private Joining joinThrough(Muster member, boolean mayGoByMap) {
@@ -90,7 +91,7 @@ final class Joiner {
             awaitBeingReached();
         }
         Object[] arguments =
-                Joining.arguments(settings.whereabouts().asMember(0, before)).toArray();
+                Joining.arguments(settings.location().asMember(0, before)).toArray();
         try {
             return Joining.fromResult(member.call(Joining.TYPE, Joining.NAME, Joining.METHOD, arguments));
         } catch (MusterException e) {
@@ -106,7 +107,7 @@ final class Joiner {
     /** A mistyped or copied address must not give this node the id of another, whether that is running or stopped. */
     private void awaitBeingReached() {
         for (int attempt = 0;
-                !listener.founders.isReachedAt(settings.whereabouts().address(), listener.knocker());
+                !listener.founders.isReachedAt(settings.location().address(), listener.prober());
                 attempt++) {
             checkNobodyAnswersForUs();
             if (Integer.bitCount(attempt) <= 1) {
@@ -120,7 +121,7 @@ final class Joiner {
     }
 
     private void checkNobodyAnswersForUs() {
-        try (Muster other = clientOf(List.of(settings.whereabouts().address()))) {
+        try (Muster other = clientOf(List.of(settings.location().address()))) {
             mapOf(other);
         } catch (MusterException _) {
             return;

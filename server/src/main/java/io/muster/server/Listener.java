@@ -4,12 +4,13 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.Address;
+import io.muster.server.net.BlankNodes;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.FrameReader;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.Transport;
-import io.muster.server.peer.Knocker;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.peer.Prober;
 import io.muster.server.security.Port;
 import io.muster.server.security.Security;
 import io.netty.channel.Channel;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The node's one port for clients and peers. It deals new connections out to the relays in turn. */
 final class Listener {
-    final FoundingDesk founders;
+    final FounderResponder founders;
 
     private final Address address;
     private final Transport transport;
@@ -37,7 +38,7 @@ final class Listener {
     Listener(Address address, Transport transport, Descriptors descriptors, Security security) {
         this.address = address;
         this.security = security;
-        founders = new FoundingDesk(security);
+        founders = new FounderResponder(security);
         this.transport = transport;
         this.descriptors = descriptors;
         try {
@@ -63,8 +64,8 @@ final class Listener {
         waitingFor = reason;
     }
 
-    Knocker knocker() {
-        return new Knocker(thread, transport, security);
+    Prober prober() {
+        return new Prober(thread, transport, security);
     }
 
     void serve(List<RelayHost> relays, PeerNetwork peers) {
@@ -82,7 +83,7 @@ final class Listener {
             channel.unsafe().closeForcibly();
         } else if (ready == null) {
             register(channel, thread, new Doorman(channel));
-            thread.after(Greeter.TIMEOUT_MILLIS, channel::close);
+            thread.after(FirstFrameHandler.TIMEOUT_MILLIS, channel::close);
         } else {
             RelayHost relay = ready.relays().get(next);
             next = (next + 1) % ready.relays().size();
@@ -90,7 +91,7 @@ final class Listener {
                     .execute(() -> register(
                             channel,
                             relay.thread(),
-                            new Greeter(channel, relay, ready.peers(), descriptors, founders)));
+                            new FirstFrameHandler(channel, relay, ready.peers(), descriptors, founders)));
         }
     }
 
@@ -103,7 +104,7 @@ final class Listener {
         channel.closeFuture().addListener(_ -> descriptors.accepted().release());
     }
 
-    /** Until the node has a seat, it answers founders and nobody else. */
+    /** Until the node has an identity, it answers founders and nobody else. */
     private final class Doorman extends FrameReader {
         Doorman(Channel channel) {
             super(channel, Frames.MAX_HELLO_BYTES);

@@ -1,14 +1,14 @@
 package io.muster.server;
 
 import io.muster.node.Node;
-import io.muster.node.NodeSettings;
-import io.muster.node.Seat;
-import io.muster.node.Surroundings;
+import io.muster.node.env.NodeEnvironment;
+import io.muster.node.env.NodeSettings;
+import io.muster.node.identity.NodeIdentity;
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.ObjectType;
-import io.muster.placement.HousekeepingSettings;
-import io.muster.placement.Member;
-import io.muster.placement.SystemTypes;
+import io.muster.objects.core.ObjectType;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.placement.map.Member;
 import io.muster.replication.Timing;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
@@ -22,8 +22,8 @@ import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
-import io.muster.state.CodeThread;
 import io.muster.state.GroupStates;
+import io.muster.state.types.CodeThread;
 import io.muster.types.CodeProcess;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -58,25 +58,25 @@ public final class Server implements PeerNetwork.Receiver {
 
     private Server(
             ServerSettings settings,
-            Seat seat,
+            NodeIdentity identity,
             DataFolder folder,
             EventThread nodeThread,
             Transport transport,
             SidePorts sidePorts) {
         this.nodeThread = nodeThread;
         security = settings.security();
-        PeerNetwork.Identity identity = new PeerNetwork.Identity(
-                seat.map().clusterId(), seat.node(), settings.whereabouts().address(), settings.security());
-        peers = new PeerNetwork(identity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
+        PeerNetwork.Identity peerIdentity = new PeerNetwork.Identity(
+                identity.map().clusterId(), identity.node(), settings.location().address(), settings.security());
+        peers = new PeerNetwork(peerIdentity, PeerNetwork.Bounds.forMemory(MEMORY_BYTES), nodeThread, transport);
         peers.useSeeds(settings.seeds());
         Member self = sidePorts
-                .advertise(settings.whereabouts())
-                .asMember(seat.node(), seat.map().member(seat.node()));
+                .advertise(settings.location())
+                .asMember(identity.node(), identity.map().member(identity.node()));
         List<ObjectType> types = Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
                 .toList();
         byte[] seed = new byte[32];
         new SecureRandom().nextBytes(seed);
-        Surroundings surroundings = new Surroundings(
+        NodeEnvironment environment = new NodeEnvironment(
                 self,
                 folder.store(),
                 peers,
@@ -94,11 +94,11 @@ public final class Server implements PeerNetwork.Receiver {
                 .withTiming(Timing.electingAfter(settings.electionTimeout().toMillis()))
                 .withHousekeeping(HousekeepingSettings.defaults()
                         .withGraceMillis(settings.repairAfter().toMillis()));
-        node = new Node(seat, folder.contents(), nodeSettings, surroundings);
+        node = new Node(identity, folder.contents(), nodeSettings, environment);
         node.reportCredentials(security::status);
     }
 
-    /** Returns once the node serves, or throws {@link StartFailure}. A blank node waits here until it has joined. */
+    /** Returns once the node serves, or throws {@code StartFailure}. A blank node waits here until it has joined. */
     public static Server start(ServerSettings settings) {
         Transport transport = Transport.best();
         EventThread nodeThread = new EventThread("node", transport);
@@ -107,16 +107,16 @@ public final class Server implements PeerNetwork.Receiver {
         Listener listener = new Listener(settings.listen(), transport, descriptors, settings.security());
         SidePorts sidePorts = new SidePorts(settings, transport, descriptors);
 
-        folder = new Seating(settings, listener).seated(folder, nodeThread);
-        Seat seat = Objects.requireNonNull(folder.seat());
-        Server server = new Server(settings, seat, folder, nodeThread, transport, sidePorts);
+        folder = new Bootstrap(settings, listener).seated(folder, nodeThread);
+        NodeIdentity identity = Objects.requireNonNull(folder.identity());
+        Server server = new Server(settings, identity, folder, nodeThread, transport, sidePorts);
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);
         listener.serve(relays, server.peers);
-        server.serveSidePorts(sidePorts, relays, settings.whereabouts().address());
+        server.serveSidePorts(sidePorts, relays, settings.location().address());
         LOG.info(
                 "Node {} of cluster {} listens on {} ({}; {}; relays: {})",
-                seat.node(),
-                seat.map().clusterId(),
+                identity.node(),
+                identity.map().clusterId(),
                 settings.listen(),
                 transport.name(),
                 settings.security(),

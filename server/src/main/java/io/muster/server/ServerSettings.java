@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record ServerSettings(
         Path data,
         Address listen,
-        Whereabouts whereabouts,
+        NodeLocation location,
         List<Address> join,
         @Nullable Founding founding,
         @Nullable String clusterId,

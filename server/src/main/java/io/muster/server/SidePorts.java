@@ -35,7 +35,7 @@ final class SidePorts {
         this.descriptors = descriptors;
         security = settings.security();
         main = settings.listen();
-        Whereabouts wanted = settings.whereabouts();
+        NodeLocation wanted = settings.location();
         respPort = choose("Redis", wanted.resp(), wanted.respPort());
         httpPort = choose("HTTP", wanted.http(), wanted.httpPort());
         thread = new EventThread("side-ports", transport);
@@ -48,8 +48,8 @@ final class SidePorts {
     }
 
     /** Leaves out a port that this node could not have. */
-    Whereabouts advertise(Whereabouts wanted) {
-        return new Whereabouts(wanted.address(), respPort, httpPort, wanted.zone(), wanted.machine());
+    NodeLocation advertise(NodeLocation wanted) {
+        return new NodeLocation(wanted.address(), respPort, httpPort, wanted.zone(), wanted.machine());
     }
 
     void serve(RedisPort redis, List<RelayHost> relays, HttpPort http) {
@@ -88,7 +88,7 @@ final class SidePorts {
     }
 
     private void listen(int port, Acceptor acceptor) {
-        if (port != Whereabouts.NO_PORT) {
+        if (port != NodeLocation.NO_PORT) {
             acceptor.bind(main.withPort(port), transport);
         }
     }
@@ -96,7 +96,7 @@ final class SidePorts {
     /** A port that nobody asked for is no reason to keep a node from starting. */
     private int choose(String what, @Nullable Integer given, int port) {
         try {
-            if (port != Whereabouts.NO_PORT) {
+            if (port != NodeLocation.NO_PORT) {
                 main.withPort(port).checkFree();
             }
             return port;
@@ -105,7 +105,7 @@ final class SidePorts {
                 throw Acceptor.cannotListen(main.withPort(port), e);
             }
             LOG.warn("There is no {} port, as {} cannot be had: {}", what, main.withPort(port), e.getMessage());
-            return Whereabouts.NO_PORT;
+            return NodeLocation.NO_PORT;
         }
     }
 }

@@ -3,15 +3,15 @@ package io.muster.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
-import io.muster.node.relay.CallSection;
-import io.muster.node.relay.Home;
+import io.muster.node.env.Lane;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.RelayBudget;
+import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
-import io.muster.node.tasks.TaskDesks;
+import io.muster.node.status.PathCounters;
+import io.muster.node.tasks.AttemptBatchers;
+import io.muster.node.wire.CallSection;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
@@ -31,7 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /** A node's port, threads and links, with queues in place of the node. */
-final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
+final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     static final int DESCRIPTORS = 40;
 
     final Address address = freeAddress();
@@ -79,7 +79,7 @@ final class Endpoint implements PeerNetwork.Receiver, Home, AutoCloseable {
                 new int[] {0},
                 new RelayBudget(1 << 20),
                 new HomeCombiner(System::nanoTime, 0),
-                new TaskDesks(System::nanoTime, 0),
+                new AttemptBatchers(System::nanoTime, 0),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

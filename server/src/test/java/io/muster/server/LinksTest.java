@@ -97,7 +97,7 @@ class LinksTest {
     }
 
     @Test
-    void o2_theLargestPacketArrivesWhole() throws Exception {
+    void theLargestPacketArrivesWhole() throws Exception {
         Endpoint ada = node(0, ROOMY);
         Endpoint bob = node(1, ROOMY);
         byte[] packet = new byte[40 << 20];
@@ -118,7 +118,7 @@ class LinksTest {
     }
 
     @Test
-    void o3_aPeerThatStopsReadingBreaksItsLinkInsteadOfFillingMemory() throws Exception {
+    void aPeerThatStopsReadingBreaksItsLinkInsteadOfFillingMemory() throws Exception {
         Endpoint ada = node(0, new Bounds(4 << 20, 60_000));
         Endpoint bob = node(1, ROOMY);
         ada.send(bob, (byte) 1);
@@ -241,7 +241,7 @@ class LinksTest {
     }
 
     @Test
-    void o5_clientsPastTheLimitAreToldSoAndPeersStillGetIn() throws Exception {
+    void clientsPastTheLimitAreToldSoAndPeersStillGetIn() throws Exception {
         Endpoint ada = node(0, ROOMY);
         Socket first = null;
         for (int i = 0; i < ada.descriptors.maxClients(); i++) {

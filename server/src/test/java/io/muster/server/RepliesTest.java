@@ -4,13 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Credentials;
-import io.muster.client.net.Tls;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
+import io.muster.protocol.net.Tls;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
 import io.muster.server.security.CredentialsFolder;

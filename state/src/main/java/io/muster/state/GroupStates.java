@@ -1,7 +1,18 @@
 package io.muster.state;
 
-import io.muster.objects.ObjectType;
-import io.muster.objects.Program;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.Program;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.Objection;
+import io.muster.state.apply.Gate;
+import io.muster.state.apply.StagedWrites;
+import io.muster.state.apply.StateMachine;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.snapshot.SnapshotRestorer;
+import io.muster.state.types.CodeThread;
+import io.muster.state.types.Programs;
+import io.muster.state.types.TypeTable;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -30,7 +41,7 @@ public final class GroupStates implements GroupState.Factory {
             long forgetAfterMillis,
             Function<byte[], Program> jarLoader,
             CodeThread codeThread) {
-        if (forgetAfterMillis <= 0 || forgetAfterMillis > Clocks.MAX_MILLIS) {
+        if (forgetAfterMillis <= 0 || forgetAfterMillis > GroupClocks.MAX_MILLIS) {
             throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
         }
         this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE)).toList();
@@ -40,8 +51,12 @@ public final class GroupStates implements GroupState.Factory {
 
     @Override
     public GroupState empty(int start, int end) {
-        return new Group(
-                start, end, new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)), new Gate());
+        return new StateMachine(
+                start,
+                end,
+                new TypeTable(types, programs),
+                new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
+                new Gate());
     }
 
     @Override
@@ -51,6 +66,7 @@ public final class GroupStates implements GroupState.Factory {
 
     @Override
     public GroupState.Restorer restorer() {
-        return new ImageRestorer(new Types(types, programs), new Namespaces(new Clocks(forgetAfterMillis)));
+        return new SnapshotRestorer(
+                new TypeTable(types, programs), new GroupNamespaces(new GroupClocks(forgetAfterMillis)));
     }
 }

@@ -12,7 +12,7 @@ import io.muster.protocol.Values;
 import org.jspecify.annotations.Nullable;
 
 /** A call's header, from which calls are made. */
-record Caller(
+public record Caller(
         int kind,
         String id,
         String step,
@@ -22,19 +22,19 @@ record Caller(
         long namespace,
         long limit,
         @Nullable Position position) {
-    static Caller generated(long id, long sequence) {
+    public static Caller generated(long id, long sequence) {
         return of(CallHeader.GENERATED, Long.toString(id), "", sequence);
     }
 
-    static Caller named(String name, long sequence) {
+    public static Caller named(String name, long sequence) {
         return of(CallHeader.NAMED, name, "", sequence);
     }
 
-    static Caller namedInVersion1(String name, long sequence) {
+    public static Caller namedInVersion1(String name, long sequence) {
         return of(CallHeader.NAMED_V1, name, "", sequence);
     }
 
-    static Caller at(String name, Position position) {
+    public static Caller at(String name, Position position) {
         return new Caller(
                 CallHeader.POSITIONAL,
                 name,
@@ -47,15 +47,15 @@ record Caller(
                 position);
     }
 
-    static Caller step(String name, String step) {
+    public static Caller step(String name, String step) {
         return of(CallHeader.STEP, name, step, 0);
     }
 
-    static Caller reader() {
+    public static Caller reader() {
         return of(CallHeader.UNRECORDED, "", "", 0);
     }
 
-    static Caller logged() {
+    public static Caller logged() {
         return of(CallHeader.LOGGED, "", "", 0);
     }
 
@@ -63,31 +63,31 @@ record Caller(
         return new Caller(kind, id, step, sequence, 0, 0, CallHeader.DEFAULT_NAMESPACE, CallHeader.NO_WAIT_LIMIT, null);
     }
 
-    Caller floor(long value) {
+    public Caller floor(long value) {
         return new Caller(kind, id, step, sequence, value, stamp, namespace, limit, position);
     }
 
-    Caller stamp(long value) {
+    public Caller stamp(long value) {
         return new Caller(kind, id, step, sequence, floor, value, namespace, limit, position);
     }
 
-    Caller in(long value) {
+    public Caller in(long value) {
         return new Caller(kind, id, step, sequence, floor, stamp, value, limit, position);
     }
 
-    Caller limit(long value) {
+    public Caller limit(long value) {
         return new Caller(kind, id, step, sequence, floor, stamp, namespace, value, position);
     }
 
-    CallView add(String counter) {
+    public CallView add(String counter) {
         return call("counter", counter, "add", 1);
     }
 
-    CallView await(String barrier, int parties) {
+    public CallView await(String barrier, int parties) {
         return call("barrier", barrier, "await", parties);
     }
 
-    CallView call(String type, String name, String method, Object... arguments) {
+    public CallView call(String type, String name, String method, Object... arguments) {
         ByteWriter out = new ByteWriter();
         byte[] client = id.getBytes(UTF_8);
         switch (kind) {

@@ -6,12 +6,16 @@ import static io.muster.state.Caller.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.Combiner;
-import io.muster.objects.Partial;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.HotObject;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -85,7 +89,7 @@ class CombinedCallsTest {
     }
 
     @Test
-    void anOverflowRefusesThemAndThenFailsOnlyItsOwnCall() {
+    void anOverflowRefusesThemAndThenFailsOnlyItsUserCall() {
         group.send(merge(named("first", 1), Long.MAX_VALUE - 1));
         assertRefused(named("a", 1), named("b", 1));
         assertThat(group.call(merge(named("a", 1), 1))).isNull();

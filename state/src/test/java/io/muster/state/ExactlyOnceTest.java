@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,7 +23,7 @@ class ExactlyOnceTest {
     private final Replica group = new Replica();
 
     @Test
-    void e1_aResultOfAnyLengthComesBackWholeAlsoFromAnImage() {
+    void aResultOfAnyLengthComesBackWholeAlsoFromAnSnapshot() {
         byte[] bytes = new byte[20];
         Arrays.fill(bytes, (byte) 0x9D);
         for (int length = 0; length < bytes.length; length++) {
@@ -36,7 +37,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e1_retryReturnsTheOriginalResultFromTheLogARecordOrAnImage() {
+    void retryReturnsTheOriginalResultFromTheLogARecordOrAnSnapshot() {
         List<CallView> calls = List.of(
                 generated(1, 1).add("c"), named("w", 1).add("c"), step("w", "s").add("c"));
         assertThat(group.retry(calls.getFirst())).isZero();
@@ -50,7 +51,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e1_resultsOfEveryLengthComeBackUnchanged() {
+    void resultsOfEveryLengthComeBackUnchanged() {
         for (int length = 0; length < 12; length++) {
             byte[] value = new byte[length];
             Arrays.fill(value, (byte) -length);
@@ -64,7 +65,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e2_aCallBelowTheFloorIsRefusedAndTheFloorNeverFalls() {
+    void aCallBelowTheFloorIsRefusedAndTheFloorNeverFalls() {
         group.send(generated(1, 1).add("c"));
         group.send(named("w", 1).add("c"));
         group.send(generated(1, 5).floor(5).add("c"));
@@ -78,7 +79,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e2_aForgottenClientsRetryIsRefusedEvenOnceItIsKnownAgain() {
+    void aForgottenClientsRetryIsRefusedEvenOnceItIsKnownAgain() {
         CallView old = generated(1, 1).stamp(10).add("c");
         group.send(old);
         group.idle();
@@ -90,7 +91,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e3_anIdUsedForAnotherCallIsAConflict() {
+    void anIdUsedForAnotherCallIsAConflict() {
         group.send(named("w", 1).add("c"));
         group.send(step("w", "s").add("c"));
 
@@ -100,7 +101,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e3_namespacesAndTheEndOfAClientsNameKeepIdsApart() {
+    void namespacesAndTheEndOfAClientsNameKeepIdsApart() {
         assertThat(group.call(step("ab", "c").add("c"))).isEqualTo(1L);
         assertThat(group.call(step("a", "bc").add("c"))).isEqualTo(2L);
         assertThat(group.call(step("a", "bc").in(4).add("c"))).isEqualTo(1L);
@@ -108,7 +109,7 @@ class ExactlyOnceTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"rising", "falling", "shuffled"})
-    void e3_callsRunOnceInAnyOrderWithGaps(String order) {
+    void callsRunOnceInAnyOrderWithGaps(String order) {
         List<Long> numbers = new ArrayList<>(
                 LongStream.range(0, 20_000).map(i -> 3 * i).boxed().toList());
         switch (order) {
@@ -126,7 +127,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e4_aMethodsErrorIsRecorded() {
+    void aMethodsErrorIsRecorded() {
         group.send(generated(1, 1).call("counter", "c", "set", Long.MAX_VALUE));
         assertThat(group.call(generated(1, 2).add("c"))).isEqualTo(Status.OVERFLOW);
         group.send(generated(1, 3).call("counter", "c", "set", 0));
@@ -135,7 +136,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e4_aFullNodeRefusesGrowthAndRecordsThatOnlyForGeneratedClients() {
+    void aFullNodeRefusesGrowthAndRecordsThatOnlyForGeneratedClients() {
         group.send(generated(1, 1).add("old"));
         group.send(generated(1, 2).call("map", "m", "put", "k", 1));
         List<CallView> growing = List.of(
@@ -155,7 +156,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e5_vanishedClientsAreForgottenInAFewBatchesAndTheirMemoryReturns() {
+    void vanishedClientsAreForgottenInAFewBatchesAndTheirMemoryReturns() {
         group.send(named("w", 1).add("c"));
         long before = group.state.bytes();
         for (int client = 0; client < 10_000; client++) {
@@ -170,7 +171,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e5_aStampThatNoClockCouldReachLeavesNothingBehind() {
+    void aStampThatNoClockCouldReachLeavesNothingBehind() {
         assertThat(group.call(generated(1, 1).stamp(Long.MAX_VALUE).add("c"))).isEqualTo(Status.EXPIRED);
         assertThat(group.state.bytes()).isZero();
 
@@ -180,7 +181,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e6_neitherClockAloneForgetsAClient() {
+    void neitherClockAloneForgetsAClient() {
         CallView call = generated(1, 1).add("c");
         group.send(call);
         Replica stillGroup = group.restored();
@@ -193,7 +194,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void e6_aWaiterIsNeverForgottenAndItsResultIsKeptFromItsRelease() {
+    void aWaiterIsNeverForgottenAndItsResultIsKeptFromItsRelease() {
         CallView wait = generated(1, 1).await("b", 2);
         group.send(wait);
         group.pass(10 * FORGET_MILLIS);
@@ -207,7 +208,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void m2_recordsFloorsAndTheHorizonFollowASplit() {
+    void recordsFloorsAndTheHorizonFollowASplit() {
         String low = Replica.nameIn(false, "c");
         String high = Replica.nameIn(true, "c");
         group.send(generated(9, 1).add(high));
@@ -230,7 +231,7 @@ class ExactlyOnceTest {
     }
 
     @Test
-    void equalResultsShareTheirBytesInMemoryAndInAnImage() {
+    void equalResultsShareTheirBytesInMemoryAndInAnSnapshot() {
         group.send(generated(1, 1).call("map", "m", "put", "k", new byte[40_000]));
         for (int worker = 0; worker < 1000; worker++) {
             group.send(named("w" + worker, 1).call("map", "m", "get", "k"));

@@ -5,15 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.core.Replies;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Keeps answers by tag, and fails if a tag is answered twice. */
-final class Inbox implements Replies {
+public final class Inbox implements Replies {
     /** What {@link #answer} gives for a tag that has none yet. */
-    static final Object WAITING = "(waiting)";
+    public static final Object WAITING = "(waiting)";
 
-    final Map<Long, byte[]> results = new HashMap<>();
+    public final Map<Long, byte[]> results = new HashMap<>();
 
     @Override
     public void send(int origin, long tag, byte[] result) {

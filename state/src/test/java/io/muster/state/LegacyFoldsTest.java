@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.api.HotObject;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,7 +22,7 @@ class LegacyFoldsTest {
     private long lastTag = 1000;
 
     @Test
-    void e1_everyMemberKeepsItsOwnRecord() {
+    void everyMemberKeepsItsOwnRecord() {
         List<Caller> callers = List.of(named("a", 1), named("a", 2), generated(1, 1), step("a", "x"), step("a", "y"));
         assertThat(fold(callers.toArray(Caller[]::new))).containsOnlyNulls().hasSize(5);
 
@@ -55,7 +58,7 @@ class LegacyFoldsTest {
     }
 
     @Test
-    void e1_aMemberThatHasRunOrMightHaveRefusesTheFold() {
+    void aMemberThatHasRunOrMightHaveRefusesTheFold() {
         group.send(merge(named("b", 5).floor(3), 1));
         group.send(generated(1, 1).add("c"));
         group.idle();
@@ -65,7 +68,7 @@ class LegacyFoldsTest {
     }
 
     @Test
-    void e1_membersThatExcludeEachOtherRefuseTheFold() {
+    void membersThatExcludeEachOtherRefuseTheFold() {
         assertRefused(named("a", 1), named("b", 1), named("a", 1));
         assertRefused(step("a", "x"), step("a", "x"));
         assertRefused(generated(1, 1), generated(1, 2).floor(2));
@@ -73,7 +76,7 @@ class LegacyFoldsTest {
     }
 
     @Test
-    void anOverflowRefusesTheFoldAndThenFailsOnlyItsOwnCall() {
+    void anOverflowRefusesTheFoldAndThenFailsOnlyItsUserCall() {
         group.send(merge(named("first", 1), Long.MAX_VALUE - 1));
         assertRefused(named("a", 1), named("b", 1));
         assertThat(group.call(merge(named("a", 1), 1))).isNull();
@@ -95,7 +98,7 @@ class LegacyFoldsTest {
     }
 
     @Test
-    void m3_soDoesASplitThatTookItsMap() {
+    void soDoesASplitThatTookItsMap() {
         group.state.splitOff(Slots.COUNT / 2);
         assertRefused(named("a", 1), named("b", 1));
     }

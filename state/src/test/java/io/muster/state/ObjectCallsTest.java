@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.protocol.Status;
+import io.muster.state.api.HotObject;
+import io.muster.state.core.Slots;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +31,7 @@ class ObjectCallsTest {
     }
 
     @Test
-    void j2_aWrongTypeIsNamedBesideTheRightOne() {
+    void aWrongTypeIsNamedBesideTheRightOne() {
         group.send(named("w", 1).add("c"));
 
         assertThat(group.message(reader().call("map", "c", "size"))).isEqualTo("'c' is a counter, not a map");
@@ -39,7 +41,7 @@ class ObjectCallsTest {
     }
 
     @Test
-    void j2_aMethodThatMisbehavesGivesTheSameErrorOnEveryReplica() {
+    void aMethodThatMisbehavesGivesTheSameErrorOnEveryReplica() {
         Replica twin = new Replica();
         for (Replica replica : List.of(group, twin)) {
             assertThat(replica.call(named("w", 1).call("odd", "o", "throw"))).isEqualTo(Status.FAILED);
@@ -53,7 +55,7 @@ class ObjectCallsTest {
     }
 
     @Test
-    void j1_anErrorIsNeverACallsResult() {
+    void anErrorIsNeverACallsResult() {
         assertThatThrownBy(() -> group.send(named("w", 1).call("odd", "o", "die")))
                 .isInstanceOf(OutOfMemoryError.class);
         assertThat(group.inbox.results).isEmpty();

@@ -1,14 +1,14 @@
 package io.muster.state;
 
-import static io.muster.objects.ObjectType.Effect.GROWS;
-import static io.muster.objects.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.GROWS;
+import static io.muster.objects.core.ObjectType.Effect.READS;
 
-import io.muster.objects.Context;
-import io.muster.objects.DeclaredType;
-import io.muster.objects.Invocation;
-import io.muster.objects.LiveObject;
-import io.muster.objects.ObjectType;
-import io.muster.objects.Results;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
 import java.util.Map;
@@ -48,7 +48,7 @@ record Odd(boolean system) implements LiveObject {
             }
             case "die" -> throw new OutOfMemoryError();
             case "stay", "sneak" -> call.park();
-            case "self-wake" -> call.wake(call.park(), Results.of(true));
+            case "self-wake" -> call.wake(call.park(), CommonResults.of(true));
             case "huge" -> call.complete(new byte[Limits.MAX_PAYLOAD_BYTES + 1]);
             default -> {}
         }

@@ -3,12 +3,17 @@ package io.muster.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.Program;
+import io.muster.objects.core.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.Objection;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.state.types.CodeThread;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -53,8 +58,8 @@ class OwnTypesTest {
     }
 
     private void settle(long term) {
-        for (byte[] rounds; (rounds = primary.state.proposeRounds(term, Room.UNLIMITED, () -> {})) != null; ) {
-            primary.state.applyRounds(new ByteReader(rounds), primary.inbox);
+        for (byte[] outcomes; (outcomes = primary.state.proposeOutcomes(term, Room.UNLIMITED, () -> {})) != null; ) {
+            primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
         }
     }
 
@@ -81,7 +86,7 @@ class OwnTypesTest {
         long add = primary.send(Caller.named("ada", 1).call("pot", "p", "add", 5));
         long read = primary.send(Caller.reader().call("pot", "p", "get"));
         AtomicBoolean woken = new AtomicBoolean();
-        assertThat(primary.state.proposeRounds(1, Room.UNLIMITED, () -> woken.set(true)))
+        assertThat(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> woken.set(true)))
                 .isNull();
         assertThat(primary.call(Caller.named("bob", 1).call("pot", "p", "delete")))
                 .isEqualTo(true);
@@ -96,20 +101,20 @@ class OwnTypesTest {
     }
 
     @Test
-    void aRoundThatTwoPrimariesLogRunsOnce() {
+    void aOutcomeThatTwoPrimariesLogRunsOnce() {
         deploy(1);
         CallView add = Caller.named("ada", 1).call("pot", "p", "add", 5);
         primary.send(add);
-        byte[] first = primary.state.proposeRounds(1, Room.UNLIMITED, () -> {});
-        byte[] second = primary.state.proposeRounds(2, Room.UNLIMITED, () -> {});
-        primary.state.applyRounds(new ByteReader(first), primary.inbox);
-        primary.state.applyRounds(new ByteReader(second), primary.inbox);
+        byte[] first = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+        byte[] second = primary.state.proposeOutcomes(2, Room.UNLIMITED, () -> {});
+        primary.state.applyOutcomes(new ByteReader(first), primary.inbox);
+        primary.state.applyOutcomes(new ByteReader(second), primary.inbox);
         assertThat(call(add)).isEqualTo(5L);
         assertThat(held()).isEqualTo(5L);
     }
 
     @Test
-    void typesAndQueuedCallsSurviveAnImageAndASplit() {
+    void typesAndQueuedCallsSurviveAnSnapshotAndASplit() {
         deploy(1);
         String name = Replica.nameIn(true, "p");
         CallView take = Caller.named("ada", 1).call("pot", name, "take");
@@ -142,14 +147,14 @@ class OwnTypesTest {
     }
 
     @Test
-    void aWaiterThatWithdrawsBeforeItsRoundTakesNothing() {
+    void aWaiterThatWithdrawsBeforeItsOutcomeTakesNothing() {
         deploy(1);
         long taker = primary.send(Caller.generated(1, 1).limit(10).call("pot", "p", "take"));
         settle(1);
         primary.send(Caller.generated(2, 1).call("pot", "p", "add", 1));
-        byte[] stale = primary.state.proposeRounds(1, Room.UNLIMITED, () -> {});
+        byte[] stale = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
         primary.pass(10);
-        primary.state.applyRounds(new ByteReader(stale), primary.inbox);
+        primary.state.applyOutcomes(new ByteReader(stale), primary.inbox);
         settle(1);
         assertThat(primary.answer(taker)).isEqualTo(Status.WAIT_LIMIT);
         assertThat(held()).isEqualTo(1L);
@@ -171,14 +176,15 @@ class OwnTypesTest {
     }
 
     @Test
-    void d9_replicasAgreeWhateverTheCodeDoes() {
+    void replicasAgreeWhateverTheCodeDoes() {
         Replica backup = new Replica(states.empty(0, Slots.COUNT));
         deploy(1);
         backup.send(Caller.logged().call("$range", "0", "deploy", 1, new byte[] {1}, METHODS));
         CallView dice = Caller.named("ada", 1).call("pot", "p", "dice");
         List.of(primary, backup).forEach(replica -> replica.send(dice));
-        byte[] rounds = primary.state.proposeRounds(1, Room.UNLIMITED, () -> {});
-        List.of(primary, backup).forEach(replica -> replica.state.applyRounds(new ByteReader(rounds), replica.inbox));
+        byte[] outcomes = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+        List.of(primary, backup)
+                .forEach(replica -> replica.state.applyOutcomes(new ByteReader(outcomes), replica.inbox));
         assertThat(rolls).isEqualTo(3);
         assertThat(backup.call(dice)).isEqualTo(1L);
         assertThat(backup.digest()).isEqualTo(primary.digest());
@@ -195,8 +201,8 @@ class OwnTypesTest {
         long swell = primary.send(Caller.generated(1, 1).call("pot", "p", "swell"));
         long charged = primary.state.charges().total();
 
-        byte[] putOff = primary.state.proposeRounds(1, Room.UNLIMITED.withCeiling(charged), () -> {});
-        primary.state.applyRounds(new ByteReader(putOff), primary.inbox);
+        byte[] putOff = primary.state.proposeOutcomes(1, Room.UNLIMITED.withCeiling(charged), () -> {});
+        primary.state.applyOutcomes(new ByteReader(putOff), primary.inbox);
         assertThat(primary.answer(swell)).isEqualTo(Inbox.WAITING);
         assertThat(primary.state.charges().putOff()).isGreaterThanOrEqualTo(100_000);
 
@@ -213,8 +219,8 @@ class OwnTypesTest {
                 .toList();
         long add = primary.send(Caller.generated(3, 1).call("pot", "q", "add", 5));
 
-        byte[] rounds = primary.state.proposeRounds(1, new Room(250_000, 250_000, 250_000, false), () -> {});
-        primary.state.applyRounds(new ByteReader(rounds), primary.inbox);
+        byte[] outcomes = primary.state.proposeOutcomes(1, new Room(250_000, 250_000, 250_000, false), () -> {});
+        primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
 
         assertThat(tags.stream().map(primary::answer)).containsExactly(null, Status.FULL, Status.FULL);
         assertThat(primary.answer(add)).isEqualTo(5L);

@@ -3,35 +3,38 @@ package io.muster.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.ObjectType;
+import io.muster.objects.core.ObjectType;
 import io.muster.protocol.CallView;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A state with an inbox, for telling stories. */
-final class Replica {
-    static final long FORGET_MILLIS = 120_000;
+public final class Replica {
+    public static final long FORGET_MILLIS = 120_000;
     static final GroupStates STATES = new GroupStates(
             Stream.<ObjectType>concat(BuiltInTypes.all().stream(), Stream.of(Odd.TYPE, Odd.SYSTEM_TYPE))
                     .toList(),
             FORGET_MILLIS);
 
-    final Inbox inbox = new Inbox();
-    GroupState state;
-    boolean full;
+    public final Inbox inbox = new Inbox();
+    public GroupState state;
+    public boolean full;
     private long lastTag;
 
-    Replica() {
+    public Replica() {
         this(STATES.empty(0, Slots.COUNT));
     }
 
-    Replica(GroupState state) {
+    public Replica(GroupState state) {
         this.state = state;
     }
 
     /** Applies or reads, and returns the call's tag. */
-    long send(CallView call) {
+    public long send(CallView call) {
         if (call.isRead()) {
             state.read(new Envelope(call, 1, ++lastTag), inbox);
         } else {
@@ -40,39 +43,39 @@ final class Replica {
         return lastTag;
     }
 
-    Object call(CallView call) {
+    public Object call(CallView call) {
         return answer(send(call));
     }
 
     /** The retry's tag, or 0 if it has to go through the log. */
-    long retry(CallView call) {
+    public long retry(CallView call) {
         return state.answerRetry(new Envelope(call, 2, ++lastTag), inbox) ? lastTag : 0;
     }
 
-    Object answer(long tag) {
+    public Object answer(long tag) {
         return inbox.answer(tag);
     }
 
-    String message(CallView call) {
+    public String message(CallView call) {
         byte[] result = inbox.results.get(send(call));
         return new String(result, 1, result.length - 1, UTF_8);
     }
 
-    Object counter(String name) {
+    public Object counter(String name) {
         return call(Caller.reader().call("counter", name, "get"));
     }
 
-    Object range(String method, long generation) {
+    public Object range(String method, long generation) {
         return call(Caller.logged().call("$range", Integer.toString(state.start()), method, generation));
     }
 
     /** Moves both clocks on. */
-    void pass(long millis) {
+    public void pass(long millis) {
         state.advance(millis, state.clusterTime() + millis, inbox);
     }
 
     /** Advances whenever the state asks, until it asks no more, and returns how often that was. */
-    int idle() {
+    public int idle() {
         int advances = 0;
         for (; state.millisUntilDue() != Long.MAX_VALUE; advances++) {
             pass(state.millisUntilDue());
@@ -80,36 +83,36 @@ final class Replica {
         return advances;
     }
 
-    Replica restored() {
+    public Replica restored() {
         return new Replica(restore(drain(state.freeze())));
     }
 
-    long digest() {
+    public long digest() {
         return digestOf(state);
     }
 
     static long digestOf(GroupState state) {
-        GroupState.Image image = state.freeze();
-        drain(image);
-        return image.digest();
+        GroupState.Snapshot snapshot = state.freeze();
+        drain(snapshot);
+        return snapshot.digest();
     }
 
-    static List<byte[]> drain(GroupState.Image image) {
+    public static List<byte[]> drain(GroupState.Snapshot snapshot) {
         List<byte[]> chunks = new ArrayList<>();
-        for (byte[] chunk = image.nextChunk(); chunk != null; chunk = image.nextChunk()) {
+        for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
             chunks.add(chunk);
         }
         return chunks;
     }
 
-    static GroupState restore(List<byte[]> chunks) {
+    public static GroupState restore(List<byte[]> chunks) {
         GroupState.Restorer restorer = STATES.restorer();
         chunks.forEach(restorer::add);
         return restorer.finish();
     }
 
     /** A name whose slot is in the upper or the lower half. */
-    static String nameIn(boolean upper, String prefix) {
+    public static String nameIn(boolean upper, String prefix) {
         return Stream.iterate(0, i -> i + 1)
                 .map(i -> prefix + i)
                 .filter(name -> (Slots.ofName(name) >= Slots.COUNT / 2) == upper)

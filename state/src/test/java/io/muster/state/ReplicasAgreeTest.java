@@ -8,6 +8,11 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -20,7 +25,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One set of groups only ever applies the log. Its twin is replaced, again and again, by images taken under load. */
+/** One set of groups only ever applies the log. Its twin is replaced, again and again, by snapshots taken under load. */
 class ReplicasAgreeTest {
     private static final Set<Status> NOT_RECORDED = EnumSet.of(
             Status.EXPIRED, Status.SUPERSEDED, Status.NO_ROOM, Status.CONFIRM, Status.LATER, Status.NO_NAMESPACE);
@@ -29,11 +34,11 @@ class ReplicasAgreeTest {
         void applyTo(GroupState state, Replies replies);
     }
 
-    /** The two replicas of one group, and the image being taken of the second. */
+    /** The two replicas of one group, and the snapshot being taken of the second. */
     private final class Pair {
         final GroupState logged;
         GroupState imaged;
-        GroupState.Image image;
+        GroupState.Snapshot snapshot;
         long digestAtFreeze;
         Room room = Room.UNLIMITED;
         final List<byte[]> chunks = new ArrayList<>();
@@ -57,30 +62,30 @@ class ReplicasAgreeTest {
             assertThat(imaged.millisUntilDue()).isEqualTo(logged.millisUntilDue());
         }
 
-        void stepImage() {
-            if (image == null) {
+        void stepSnapshot() {
+            if (snapshot == null) {
                 digestAtFreeze = Replica.digestOf(logged);
-                image = imaged.freeze();
+                snapshot = imaged.freeze();
                 chunks.clear();
                 sinceFreeze.clear();
                 return;
             }
-            byte[] chunk = image.nextChunk();
+            byte[] chunk = snapshot.nextChunk();
             if (chunk != null) {
                 chunks.add(chunk);
                 return;
             }
-            assertThat(image.digest()).isEqualTo(digestAtFreeze);
-            image = null;
+            assertThat(snapshot.digest()).isEqualTo(digestAtFreeze);
+            snapshot = null;
             imaged = Replica.restore(chunks);
             sinceFreeze.forEach(entry -> entry.applyTo(imaged, Replies.NONE));
             restores++;
         }
 
-        void abandonImage() {
-            if (image != null) {
-                image.abandon();
-                image = null;
+        void abandonSnapshot() {
+            if (snapshot != null) {
+                snapshot.abandon();
+                snapshot = null;
             }
         }
     }
@@ -94,7 +99,7 @@ class ReplicasAgreeTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
-    void j2_d9_aReplicaBuiltFromImagesMatchesOneBuiltFromTheLog(long seed) {
+    void aReplicaBuiltFromSnapshotsMatchesOneBuiltFromTheLog(long seed) {
         Random random = new Random(seed);
         Traffic traffic = new Traffic(random);
         groups.put(0, new Pair(Replica.STATES.empty(0, Slots.COUNT), Replica.STATES.empty(0, Slots.COUNT)));
@@ -115,7 +120,7 @@ class ReplicasAgreeTest {
                 }
             }
             if (random.nextInt(60) == 0) {
-                groups.floorEntry(random.nextInt(Slots.COUNT)).getValue().stepImage();
+                groups.floorEntry(random.nextInt(Slots.COUNT)).getValue().stepSnapshot();
             }
             if (step > 10_000 && step % 3000 == 0) {
                 split(1 + random.nextInt(Slots.COUNT - 1));
@@ -159,7 +164,7 @@ class ReplicasAgreeTest {
 
     private void split(int slot) {
         Pair parent = groups.lowerEntry(slot).getValue();
-        parent.abandonImage();
+        parent.abandonSnapshot();
         long objects = parent.logged.objectCount();
         long waiters = parent.logged.waiterCount();
         Pair child = new Pair(parent.logged.splitOff(slot), parent.imaged.splitOff(slot));
@@ -170,7 +175,7 @@ class ReplicasAgreeTest {
 
     private void assertSameState() {
         for (Pair pair : groups.values()) {
-            pair.abandonImage();
+            pair.abandonSnapshot();
             assertThat(Replica.digestOf(pair.imaged)).isEqualTo(Replica.digestOf(pair.logged));
             assertThat(pair.imaged.objectCount()).isEqualTo(pair.logged.objectCount());
             assertThat(pair.imaged.waiterCount()).isEqualTo(pair.logged.waiterCount());

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Slots;
+import io.muster.state.snapshot.Unpacker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Pauses, and images taken apart and loaded into groups of other shapes. */
+/** Pauses, and snapshots taken apart and loaded into groups of other shapes. */
 class RestoreTest {
     private final Replica source = new Replica();
     private final Replica target = new Replica();

@@ -1,18 +1,19 @@
 package io.muster.state;
 
 import io.muster.protocol.CallView;
+import io.muster.state.core.Slots;
 import java.util.Random;
 
 /** Random calls of every kind, from clients that come, go, overtake themselves and raise their floors. */
-final class Traffic {
+public final class Traffic {
     private final Random random;
     private long made;
 
-    Traffic(Random random) {
+    public Traffic(Random random) {
         this.random = random;
     }
 
-    CallView next(long clusterTime) {
+    public CallView next(long clusterTime) {
         long sequence = ++made;
         long era = made / 2500;
         Caller caller = switch (random.nextInt(8)) {

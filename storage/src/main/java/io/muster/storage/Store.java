@@ -20,7 +20,7 @@ public interface Store {
      */
     long lineage();
 
-    /** See {@link Disk#createdAt}. */
+    /** See {@code Disk.createdAt}. */
     default long folderCreatedAt() {
         return 0;
     }

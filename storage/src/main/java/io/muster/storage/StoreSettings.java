@@ -1,7 +1,7 @@
 package io.muster.storage;
 
 /**
- * The sizes that a {@link LogStore} works in.
+ * The sizes that a {@code LogStore} works in.
  *
  * @param segmentBytes a log file ends with the flush that takes it past this
  * @param spareSegments how many freed log files are kept to be written over, which syncs faster than growing new ones

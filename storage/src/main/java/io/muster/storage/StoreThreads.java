@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Where a {@link LogStore} does its work. Its tasks wait for the disk but never for each other, so all the executors
+ * Where a {@code LogStore} does its work. Its tasks wait for the disk but never for each other, so all the executors
  * may share one thread, and may delay or reorder tasks.
  *
  * @param logWriter writes and syncs the log

@@ -12,9 +12,9 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
-class CrashTest {
+public class CrashTest {
     @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
-    void d7_aCrashAtEveryStepKeepsAllThatWasSynced(@ForAll long seed, @ForAll boolean losesPower) {
+    void aCrashAtEveryStepKeepsAllThatWasSynced(@ForAll long seed, @ForAll boolean losesPower) {
         int step = 0;
         for (boolean halted = true; halted; step++) {
             var machine = new Machine(seed, 300);
@@ -31,7 +31,7 @@ class CrashTest {
     }
 
     @Property(tries = 400, seed = "1", shrinking = ShrinkingMode.OFF)
-    void d7_whatOneStartFoundSurvivesFailuresAndCrashesDuringLaterStarts(@ForAll long seed) {
+    void whatOneStartFoundSurvivesFailuresAndCrashesDuringLaterStarts(@ForAll long seed) {
         var machine = new Machine(seed, 300);
         var found = Model.of(machine.start());
         for (int life = 0; life < 12; life++) {
@@ -68,7 +68,7 @@ class CrashTest {
         return losesPower;
     }
 
-    static void startHalfway(Machine machine) {
+    public static void startHalfway(Machine machine) {
         machine.disk.haltAfter(machine.random.nextInt(20));
         try {
             machine.start();
@@ -78,7 +78,7 @@ class CrashTest {
     }
 
     @Test
-    void d7_aFailedSyncStopsTheStoreAndIsNeverRetried() {
+    void aFailedSyncStopsTheStoreAndIsNeverRetried() {
         var machine = new Machine(1, 4096);
         machine.start();
         machine.commit(0, 1, "kept");
@@ -92,7 +92,7 @@ class CrashTest {
     }
 
     @Test
-    void d7_pagesLeftInTheCacheByAFailedSyncAreWrittenAgainBeforeTheyAreTrusted() {
+    void pagesLeftInTheCacheByAFailedSyncAreWrittenAgainBeforeTheyAreTrusted() {
         var machine = new Machine(1, 4096);
         machine.start();
         machine.disk.failNextSync();
@@ -103,7 +103,7 @@ class CrashTest {
     }
 
     @Test
-    void d7_aFolderThatWasCopiedIntoPlaceIsSyncedBeforeItIsTrusted() throws IOException {
+    void aFolderThatWasCopiedIntoPlaceIsSyncedBeforeItIsTrusted() throws IOException {
         var original = new Machine(1, 300);
         original.start();
         Model expected = new Workload(original, new Model()).run(300).settle();
@@ -117,7 +117,7 @@ class CrashTest {
     }
 
     @Test
-    void d7_aFullDiskStopsTheStoreAndLosesNothing() {
+    void aFullDiskStopsTheStoreAndLosesNothing() {
         var machine = new Machine(1, 4096);
         machine.start();
         machine.commit(0, 1, "kept");

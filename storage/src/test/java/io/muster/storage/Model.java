@@ -7,7 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** What a store should hold, kept in the plainest way. Entries are keyed by group and index. */
-record Model(
+public record Model(
         NavigableMap<Integer, String> records,
         NavigableMap<Integer, String> snapshots,
         NavigableMap<Long, String> entries) {
@@ -15,11 +15,11 @@ record Model(
     static final String DAMAGED = "damaged";
     private static final long INDEXES_PER_GROUP = 1_000_000;
 
-    Model() {
+    public Model() {
         this(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
     }
 
-    static Model of(Contents contents) {
+    public static Model of(Contents contents) {
         var model = new Model();
         contents.records().forEach((key, record) -> model.records.put(key, hex(record)));
         for (int g = 0; g < GROUPS; g++) {
@@ -36,7 +36,7 @@ record Model(
         return model;
     }
 
-    static String hex(byte[] bytes) {
+    public static String hex(byte[] bytes) {
         return HexFormat.of().formatHex(bytes);
     }
 
@@ -71,7 +71,7 @@ record Model(
     }
 
     /** Whether this is the other state, apart from snapshots known to be damaged and the node's salvaged records. */
-    boolean isRemnantOf(Model other) {
+    public boolean isRemnantOf(Model other) {
         return entries.equals(other.entries)
                 && records.tailMap(0).equals(other.records.tailMap(0))
                 && snapshots.keySet().equals(other.snapshots.keySet())

@@ -1,5 +1,7 @@
 package io.muster.storage;
 
+import io.muster.storage.disk.FileDisk;
+import io.muster.storage.log.LogStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -13,24 +15,24 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 
 /** A store on real files and threads, called from the thread that made it. */
-final class RealStore implements AutoCloseable {
+public final class RealStore implements AutoCloseable {
     private final ExecutorService logWriter = Executors.newSingleThreadExecutor();
     private final ExecutorService snapshotWriter = Executors.newSingleThreadExecutor();
     private final ExecutorService cleaner = Executors.newSingleThreadExecutor();
     private final BlockingQueue<Runnable> completions = new LinkedBlockingQueue<>();
     private final FileDisk disk;
-    final Store store;
-    final Store.Contents contents;
+    public final Store store;
+    public final Store.Contents contents;
 
-    RealStore(Path folder, StoreSettings settings) throws IOException {
+    public RealStore(Path folder, StoreSettings settings) throws IOException {
         this(folder, settings, task -> task);
     }
 
-    RealStore(Path folder, StoreSettings settings, UnaryOperator<Runnable> aroundTasks) throws IOException {
+    public RealStore(Path folder, StoreSettings settings, UnaryOperator<Runnable> aroundTasks) throws IOException {
         this(new FileDisk(folder), settings, aroundTasks);
     }
 
-    RealStore(FileDisk disk, StoreSettings settings, UnaryOperator<Runnable> aroundTasks) {
+    public RealStore(FileDisk disk, StoreSettings settings, UnaryOperator<Runnable> aroundTasks) {
         this.disk = disk;
         var threads = new StoreThreads(
                 until(logWriter, aroundTasks),
@@ -59,7 +61,7 @@ final class RealStore implements AutoCloseable {
         });
     }
 
-    void await(BooleanSupplier condition) throws InterruptedException {
+    public void await(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
             Runnable completion = completions.poll(60, TimeUnit.SECONDS);
             if (completion == null) {
@@ -69,7 +71,7 @@ final class RealStore implements AutoCloseable {
         }
     }
 
-    void sync() throws InterruptedException {
+    public void sync() throws InterruptedException {
         store.flush();
         await(() -> store.synced() == store.written());
     }

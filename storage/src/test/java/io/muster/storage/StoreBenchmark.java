@@ -1,5 +1,6 @@
 package io.muster.storage;
 
+import io.muster.storage.disk.FileDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** Makes the same random writes to a store and to a model, and remembers the model as of each flush. */
-final class Workload {
+public final class Workload {
     private record Pending(int group, SnapshotWriter writer, String contents) {}
 
     private final Machine machine;
@@ -19,7 +19,7 @@ final class Workload {
     private final NavigableMap<Long, Model> flushed = new TreeMap<>();
     private final List<Pending> snapshots = new ArrayList<>();
 
-    Workload(Machine machine, Model start) {
+    public Workload(Machine machine, Model start) {
         this.machine = machine;
         this.random = machine.random;
         this.store = machine.store;
@@ -27,7 +27,7 @@ final class Workload {
         flushed.put(0L, start);
     }
 
-    Workload run(int steps) {
+    public Workload run(int steps) {
         for (int step = 0; step < steps; step++) {
             int group = random.nextInt(Model.GROUPS);
             switch (random.nextInt(20)) {
@@ -43,13 +43,13 @@ final class Workload {
         return this;
     }
 
-    Model settle() {
+    public Model settle() {
         flush();
         machine.settle();
         return model;
     }
 
-    Collection<Model> everyState() {
+    public Collection<Model> everyState() {
         return flushed.values();
     }
 

@@ -3,7 +3,7 @@ package io.muster.types;
 import io.muster.client.types.Contract;
 import io.muster.client.types.Conversion;
 import io.muster.client.types.Guard;
-import io.muster.objects.Refusal;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;

@@ -12,13 +12,13 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.Envelope;
-import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
-import io.muster.state.Objection;
-import io.muster.state.Replies;
-import io.muster.state.Room;
-import io.muster.state.Slots;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.Objection;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -112,9 +112,9 @@ public final class TypeKit<T> {
         unanswered.put(calls, future);
         Replies answers = new Answers();
         replicas.forEach(replica -> replica.apply(new Envelope(call, 0, calls), false, answers));
-        Stream.generate(() -> replicas.getFirst().proposeRounds(1, Room.UNLIMITED, () -> {}))
+        Stream.generate(() -> replicas.getFirst().proposeOutcomes(1, Room.UNLIMITED, () -> {}))
                 .takeWhile(Objects::nonNull)
-                .forEach(rounds -> replicas.forEach(replica -> replica.applyRounds(new ByteReader(rounds), answers)));
+                .forEach(rounds -> replicas.forEach(replica -> replica.applyOutcomes(new ByteReader(rounds), answers)));
         for (GroupStates node : nodes) {
             for (Objection objection : node.takeObjections()) {
                 throw new AssertionError(

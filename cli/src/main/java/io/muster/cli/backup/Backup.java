@@ -1,12 +1,12 @@
 package io.muster.cli.backup;
 
-import io.muster.cli.ClusterView;
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.ClusterView;
+import io.muster.cli.common.CommandFailure;
 import io.muster.client.Muster;
-import io.muster.placement.ClusterHealth;
+import io.muster.placement.map.ClusterHealth;
 import io.muster.protocol.Operation;
 import io.muster.server.monitor.Ranges;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -23,8 +23,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * One attempt at a backup. Every group is paused, has its image opened, and goes on only when all are paused. So the
- * images all stand for one instant, however long they then take to fetch.
+ * One attempt at a backup. Every group is paused, has its snapshot opened, and goes on only when all are paused. So the
+ * snapshots all stand for one instant, however long they then take to fetch.
  */
 final class Backup implements AutoCloseable {
     private static final Duration PAUSE_DEADLINE = Duration.ofSeconds(2);

@@ -1,8 +1,8 @@
 package io.muster.cli.backup;
 
-import io.muster.cli.ClusterOptions;
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Survey;
+import io.muster.cli.common.ClusterOptions;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Survey;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.Status;

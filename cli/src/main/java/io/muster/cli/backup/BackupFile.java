@@ -2,10 +2,10 @@ package io.muster.cli.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.CommandFailure;
 import io.muster.protocol.MalformedException;
-import io.muster.state.ImageSummary;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
+import io.muster.state.snapshot.SnapshotSummary;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A backup on disk: a magic line, the format's number, a label, and then frames. A frame is a group's id, a length, a
- * slice of that group's image, and a CRC-32C of the whole file so far. The last frame is empty and has no group.
+ * slice of that group's snapshot, and a CRC-32C of the whole file so far. The last frame is empty and has no group.
  */
 final class BackupFile {
     private static final byte[] MAGIC = "Muster backup\n".getBytes(UTF_8);
@@ -145,8 +145,8 @@ final class BackupFile {
             long firstFrameAt,
             IntFunction<Consumer<byte[]>> readerOfGroup)
             throws IOException {
-        record Image(ImageSummary summary, Consumer<byte[]> reader, ChunkSlices slices) {}
-        Map<Integer, Image> images = new TreeMap<>();
+        record Snapshot(SnapshotSummary summary, Consumer<byte[]> reader, ChunkSlices slices) {}
+        Map<Integer, Snapshot> snapshots = new TreeMap<>();
         for (long position = firstFrameAt; ; ) {
             int group = in.readInt();
             int length = in.readInt();
@@ -156,28 +156,29 @@ final class BackupFile {
             require((int) checksum.getValue() == in.readInt(), "a checksum does not match");
             if (group == NO_GROUP) {
                 require(in.read() < 0, "it goes on after its end");
-                return countObjects(images.values().stream().map(Image::summary).toList());
+                return countObjects(
+                        snapshots.values().stream().map(Snapshot::summary).toList());
             }
 
-            Image image = images.computeIfAbsent(
-                    group, _ -> new Image(new ImageSummary(), readerOfGroup.apply(group), new ChunkSlices(file)));
-            byte[] chunk = image.slices.add(slice, position + 2 * Integer.BYTES);
+            Snapshot snapshot = snapshots.computeIfAbsent(
+                    group, _ -> new Snapshot(new SnapshotSummary(), readerOfGroup.apply(group), new ChunkSlices(file)));
+            byte[] chunk = snapshot.slices.add(slice, position + 2 * Integer.BYTES);
             position += 3L * Integer.BYTES + length;
             if (chunk != null) {
-                image.summary.add(chunk);
-                image.reader.accept(chunk);
+                snapshot.summary.add(chunk);
+                snapshot.reader.accept(chunk);
             }
         }
     }
 
-    private static long countObjects(List<ImageSummary> images) {
+    private static long countObjects(List<SnapshotSummary> snapshots) {
         int covered = 0;
-        for (ImageSummary image : images) {
-            require(image.hasEnded() && image.start() == covered, "a group is missing");
-            covered = image.end();
+        for (SnapshotSummary snapshot : snapshots) {
+            require(snapshot.hasEnded() && snapshot.start() == covered, "a group is missing");
+            covered = snapshot.end();
         }
         require(covered > Slots.DIRECTORY, "a group is missing");
-        return images.stream().mapToLong(ImageSummary::objects).sum();
+        return snapshots.stream().mapToLong(SnapshotSummary::objects).sum();
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -2,7 +2,7 @@ package io.muster.cli.backup;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.server.monitor.Ranges;
-import io.muster.state.Unpacker;
+import io.muster.state.snapshot.Unpacker;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;

@@ -1,12 +1,12 @@
 package io.muster.cli.backup;
 
-import io.muster.cli.ClusterOptions;
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.ClusterOptions;
+import io.muster.cli.common.CommandFailure;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.server.monitor.Ranges;
-import io.muster.state.Slots;
-import io.muster.state.Unpacker;
+import io.muster.state.core.Slots;
+import io.muster.state.snapshot.Unpacker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.muster.cli.backup;
 
-import io.muster.cli.CommandFailure;
-import io.muster.node.group.ImageSlices;
-import io.muster.node.salvage.Findings;
+import io.muster.cli.common.CommandFailure;
+import io.muster.node.replica.SnapshotSlices;
 import io.muster.node.salvage.Salvage;
 import io.muster.node.salvage.SalvageFailure;
-import io.muster.placement.SystemTypes;
-import io.muster.state.GroupState;
+import io.muster.node.salvage.SalvageFindings;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.state.GroupStates;
-import io.muster.storage.ReadOnlyDisk;
+import io.muster.state.api.GroupState;
+import io.muster.storage.disk.ReadOnlyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NotDirectoryException;
@@ -83,10 +83,10 @@ public final class SalvageCommand implements Callable<Integer> {
         Label label = Label.salvaged(salvage.clusterId(), UUID.randomUUID().toString());
         label.requireMayReplace(file);
         try (BackupFile.Writer writer = new BackupFile.Writer(file, label)) {
-            Findings findings = salvage.writeTo(state -> {
-                GroupState.Image image = state.freeze();
-                for (byte[] chunk = image.nextChunk(); chunk != null; chunk = image.nextChunk()) {
-                    for (byte[] slice : ImageSlices.of(chunk)) {
+            SalvageFindings findings = salvage.writeTo(state -> {
+                GroupState.Snapshot snapshot = state.freeze();
+                for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+                    for (byte[] slice : SnapshotSlices.of(chunk)) {
                         writer.write(state.start(), slice);
                     }
                 }

@@ -1,9 +1,9 @@
 package io.muster.cli.backup;
 
-import io.muster.node.salvage.Findings;
-import io.muster.node.salvage.Findings.Range;
-import io.muster.node.salvage.Findings.Verdict;
-import io.muster.state.Slots;
+import io.muster.node.salvage.SalvageFindings;
+import io.muster.node.salvage.SalvageFindings.Range;
+import io.muster.node.salvage.SalvageFindings.Verdict;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Tells the operator what a salvaged backup may lack, and where to look for it. */
-record SalvageReport(Findings findings) {
+record SalvageReport(SalvageFindings findings) {
     List<String> lines() {
         List<String> lines = new ArrayList<>(findings.remarks());
         List<Range> lost = groupsWith(Verdict.NO_COPY);

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.muster.state.Unpacker;
+import io.muster.state.snapshot.Unpacker;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;

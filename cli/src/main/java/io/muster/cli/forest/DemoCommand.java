@@ -2,9 +2,9 @@ package io.muster.cli.forest;
 
 import static io.muster.cli.forest.Training.progress;
 
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Patience;
-import io.muster.cli.Survey;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Polling;
+import io.muster.cli.common.Survey;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.client.Muster;
@@ -69,7 +69,7 @@ public final class DemoCommand implements Callable<Integer> {
     private static void killPrimary(LocalCluster cluster, String tasks) {
         Survey survey = new Survey(cluster.addresses(), cluster::client, Survey.USUAL_TIMEOUT);
         AtomicReference<@Nullable String> address = new AtomicReference<>();
-        Patience.await(Duration.ofMinutes(1), Duration.ofMillis(50), () -> {
+        Polling.await(Duration.ofMinutes(1), Duration.ofMillis(50), () -> {
             survey.tryTake().ifPresent(view -> address.set(view.locate(tasks).primary()));
             return address.get() != null;
         });

@@ -1,7 +1,7 @@
 package io.muster.cli.forest;
 
-import io.muster.cli.ClusterOptions;
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.ClusterOptions;
+import io.muster.cli.common.CommandFailure;
 import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;

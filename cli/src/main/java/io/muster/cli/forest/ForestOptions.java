@@ -1,6 +1,6 @@
 package io.muster.cli.forest;
 
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.CommandFailure;
 import io.muster.forest.CsvFile;
 import io.muster.forest.Dataset;
 import io.muster.forest.Fleet;

@@ -1,7 +1,7 @@
 package io.muster.cli.forest;
 
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Json;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Json;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.forest.Fleet;

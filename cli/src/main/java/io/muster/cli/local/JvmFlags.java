@@ -3,7 +3,7 @@ package io.muster.cli.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.muster.cli.ThisProgram;
+import io.muster.cli.common.ThisProgram;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;

@@ -3,18 +3,18 @@ package io.muster.cli.local;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.muster.cli.ClusterView;
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Patience;
-import io.muster.cli.Survey;
+import io.muster.cli.common.ClusterView;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Polling;
+import io.muster.cli.common.Survey;
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
-import io.muster.placement.ClusterHealth;
+import io.muster.placement.map.ClusterHealth;
 import io.muster.server.Founding;
-import io.muster.server.Whereabouts;
+import io.muster.server.NodeLocation;
 import io.muster.server.net.Address;
 import io.muster.server.security.CredentialsFolder;
-import io.muster.storage.FileDisk;
+import io.muster.storage.disk.FileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -44,15 +44,15 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(100);
 
     private final Path directory;
-    private volatile Layout layout;
+    private volatile ClusterLayout layout;
 
-    private LocalCluster(Path directory, Layout layout) {
+    private LocalCluster(Path directory, ClusterLayout layout) {
         this.directory = directory;
         this.layout = layout;
     }
 
     public static boolean existsIn(Path directory) {
-        return Layout.existsIn(directory);
+        return ClusterLayout.existsIn(directory);
     }
 
     /** Creates and starts a cluster on ports that are free, and returns once it serves. */
@@ -70,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException {
         String id = "local-"
                 + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-        Layout layout = new Layout(id, port, nodes, cpus, nodeFlags);
+        ClusterLayout layout = new ClusterLayout(id, port, nodes, cpus, nodeFlags);
         LocalCluster cluster =
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
         cluster.found();
@@ -87,7 +87,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** An existing cluster, whose nodes may be up or down. */
     public static LocalCluster open(Path directory) throws IOException {
-        Layout layout = Layout.readFrom(directory);
+        ClusterLayout layout = ClusterLayout.readFrom(directory);
         return new LocalCluster(directory.toRealPath(), layout);
     }
 
@@ -147,7 +147,7 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized void add(int count) throws IOException {
         List<NodeProcess> added;
         try (FileChannel _ = lock()) {
-            Layout before = Layout.readFrom(directory);
+            ClusterLayout before = ClusterLayout.readFrom(directory);
             LocalCluster grown = new LocalCluster(directory, before.withNodes(before.nodes() + count));
             added = grown.nodes().subList(before.nodes(), grown.size());
             added.forEach(NodeProcess::checkPortFree);
@@ -211,13 +211,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Applies to nodes that start from now on. */
     synchronized void pinTo(List<String> cpus) throws IOException {
         try (FileChannel _ = lock()) {
-            save(Layout.readFrom(directory).withCpus(cpus));
+            save(ClusterLayout.readFrom(directory).withCpus(cpus));
         }
     }
 
     /** Gives up at once if one of the starting nodes exits. */
     private void await(String goal, List<NodeProcess> starting, Predicate<ClusterView> reached) {
-        boolean inTime = Patience.await(SERVING_LIMIT, POLL, () -> {
+        boolean inTime = Polling.await(SERVING_LIMIT, POLL, () -> {
             for (NodeProcess node : starting) {
                 if (!node.isRunning()) {
                     throw node.failure();
@@ -249,7 +249,7 @@ public final class LocalCluster implements AutoCloseable {
             Founding founding = new Founding(
                     clusterId(),
                     founders.stream()
-                            .map(address -> Whereabouts.of(address, null))
+                            .map(address -> NodeLocation.of(address, null))
                             .toList());
             for (NodeProcess node : nodes()) {
                 founding.write(node.data(), founders.get(node.index()));
@@ -278,7 +278,7 @@ public final class LocalCluster implements AutoCloseable {
         launched.forEach(NodeProcess::awaitListening);
     }
 
-    private void save(Layout changed) throws IOException {
+    private void save(ClusterLayout changed) throws IOException {
         changed.writeTo(directory);
         layout = changed;
     }

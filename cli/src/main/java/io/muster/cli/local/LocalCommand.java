@@ -1,6 +1,6 @@
 package io.muster.cli.local;
 
-import io.muster.cli.CommandFailure;
+import io.muster.cli.common.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.muster.cli.local;
 
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Patience;
-import io.muster.cli.ThisProgram;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Polling;
+import io.muster.cli.common.ThisProgram;
 import io.muster.server.net.Address;
 import java.io.File;
 import java.io.IOException;
@@ -92,7 +92,7 @@ public final class NodeProcess {
 
     void awaitExit(ProcessHandle process) {
         // A process that nobody has reaped yet counts as alive, but has lost its command line and then its sockets.
-        if (!Patience.await(EXIT_LIMIT, POLL, () -> !process.isAlive() || (!isThisNode(process) && !isListening()))) {
+        if (!Polling.await(EXIT_LIMIT, POLL, () -> !process.isAlive() || (!isThisNode(process) && !isListening()))) {
             if (!isThisNode(process)) {
                 return;
             }
@@ -114,7 +114,7 @@ public final class NodeProcess {
         awaitListening(launch(List.of(), jvmFlags, nodeFlags));
     }
 
-    Process launch(Layout layout, List<String> join) throws IOException {
+    Process launch(ClusterLayout layout, List<String> join) throws IOException {
         List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
         if (!join.isEmpty()) {
             flags.add("--join=" + String.join(",", join));
@@ -151,7 +151,7 @@ public final class NodeProcess {
 
     /** A node that was drained out of the cluster exits with status 0, which is no failure. */
     void awaitListening(Process process) {
-        if (!Patience.await(START_LIMIT, POLL, () -> !process.isAlive() || isListening())) {
+        if (!Polling.await(START_LIMIT, POLL, () -> !process.isAlive() || isListening())) {
             throw CommandFailure.noAnswer("node " + index + " is still not listening; see " + log());
         }
         if (!process.isAlive() && process.exitValue() != 0) {

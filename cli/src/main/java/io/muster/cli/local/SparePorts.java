@@ -1,7 +1,7 @@
 package io.muster.cli.local;
 
-import io.muster.cli.CommandFailure;
-import io.muster.server.Whereabouts;
+import io.muster.cli.common.CommandFailure;
+import io.muster.server.NodeLocation;
 import io.muster.server.net.Address;
 import java.io.IOException;
 import java.nio.channels.ServerSocketChannel;
@@ -43,7 +43,7 @@ public final class SparePorts {
 
     private static boolean isUnused(int first) {
         return IntStream.range(first, first + LocalCluster.MAX_NODES)
-                .mapToObj(port -> Whereabouts.of(loopback(port), null))
+                .mapToObj(port -> NodeLocation.of(loopback(port), null))
                 .allMatch(node -> isFree(node.address().port()) && isFree(node.respPort()) && isFree(node.httpPort()));
     }
 

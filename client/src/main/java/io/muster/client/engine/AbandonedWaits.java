@@ -65,14 +65,16 @@ final class AbandonedWaits {
 
     private static EncodedOperation undoing(Call wait, Result result) {
         String object = wait.payload.current().object;
-        return wait.nature() == Nature.TAKE
+        return wait.effect() == MethodEffect.TAKE
                 ? Operations.of("queue", object, "put", result.value())
                 : Operations.of("semaphore", object, "release", result.value());
     }
 
     /** A caller that has deleted an object means its next wait for the new one. */
     void succeeded(Call call) {
-        if (byOperation.isEmpty() || !(call.payload instanceof SingleOperation) || call.nature() != Nature.DELETE) {
+        if (byOperation.isEmpty()
+                || !(call.payload instanceof SingleOperation)
+                || call.effect() != MethodEffect.DELETE) {
             return;
         }
         String object = call.payload.current().object;
@@ -87,7 +89,7 @@ final class AbandonedWaits {
     private static boolean isWorthKeeping(Call call) {
         Result result = call.result;
         return result == null
-                || !(call.nature().isRepeatable()
+                || !(call.effect().isRepeatable()
                         || result.status() == Status.WAIT_LIMIT
                         || result.status() == Status.DELETED);
     }

@@ -118,8 +118,8 @@ final class Call {
     }
 
     /** Of the operation that is under way, or has failed. */
-    Nature nature() {
-        return kind == Request.Kind.READY ? Nature.READ : payload.current().nature;
+    MethodEffect effect() {
+        return kind == Request.Kind.READY ? MethodEffect.READ : payload.current().effect;
     }
 
     boolean isNamed() {
@@ -184,7 +184,7 @@ final class Call {
         stamp = clusterTime;
     }
 
-    Frame frame(long namespace, ProgramOrder program, long now) {
+    OutgoingFrame frame(long namespace, ProgramOrder program, long now) {
         return payload.frame(this, system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
     }
 

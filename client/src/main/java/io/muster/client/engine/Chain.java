@@ -72,13 +72,13 @@ final class Chain implements Payload {
     }
 
     @Override
-    public Frame frame(Call call, long namespace, ProgramOrder program, long now) {
+    public OutgoingFrame frame(Call call, long namespace, ProgramOrder program, long now) {
         progress.restart();
         int capacity = 0;
         for (EncodedOperation operation : operations) {
             capacity += HEADER_BYTES + program.name().length + operation.copiedBytes();
         }
-        Frame frame = Frame.begin(Frames.CHAIN, call.requestId, capacity);
+        OutgoingFrame frame = OutgoingFrame.begin(Frames.CHAIN, call.requestId, capacity);
         for (int i = progress.current(); i < length(); i = progress.nextAfter(i)) {
             int link = frame.out.beginSection();
             int start = frame.length();

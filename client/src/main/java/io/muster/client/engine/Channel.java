@@ -19,7 +19,7 @@ final class Channel implements Link.Listener {
     final Reputation reputation;
     final long openedAt;
     private final Engine engine;
-    private final Home home;
+    private final ConnectionKeeper home;
     private final Environment environment;
     private final Link link;
     private @Nullable ByteWriter partial;
@@ -38,7 +38,13 @@ final class Channel implements Link.Listener {
     private long clusterTimeAt;
     private long clusterTimeAtByWallClock;
 
-    Channel(String address, Reputation reputation, Engine engine, Home home, Environment environment, long now) {
+    Channel(
+            String address,
+            Reputation reputation,
+            Engine engine,
+            ConnectionKeeper home,
+            Environment environment,
+            long now) {
         this.address = address;
         this.reputation = reputation;
         this.engine = engine;
@@ -77,7 +83,7 @@ final class Channel implements Link.Listener {
         roomGranted = false;
     }
 
-    void send(Frame frame, boolean alone) {
+    void send(OutgoingFrame frame, boolean alone) {
         home.onCallSent();
         congested |= !link.send(frame, alone);
     }

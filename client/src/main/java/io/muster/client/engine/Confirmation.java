@@ -17,12 +17,12 @@ final class Confirmation {
     final Call call;
     final Result old;
     final Call question;
-    private final Nature nature;
+    private final MethodEffect effect;
 
     Confirmation(Call call, Result old) {
         this.call = call;
         this.old = old;
-        nature = call.nature();
+        effect = call.effect();
         question = question(call.payload.current());
         question.waitLimitAt = call.waitLimitAt;
     }
@@ -33,12 +33,12 @@ final class Confirmation {
      */
     static boolean isNeeded(Call call, Result result) {
         if (result.status() == Status.SUPERSEDED || result.status() == Status.EXPIRED) {
-            return call.identity == Identity.PROGRAM_ORDER && call.nature().actsOnLease();
+            return call.identity == Identity.PROGRAM_ORDER && call.effect().actsOnLease();
         }
         if (result.status() != Status.OK || !call.resumed) {
             return result.status() == Status.CONFIRM;
         }
-        return call.nature() == Nature.ACQUIRE || (call.nature() == Nature.ARRIVAL && call.retry);
+        return call.effect() == MethodEffect.ACQUIRE || (call.effect() == MethodEffect.ARRIVAL && call.retry);
     }
 
     /** What the call comes to, or null if it must be made afresh. */
@@ -49,16 +49,16 @@ final class Confirmation {
             return new Result(Status.NO_ANSWER, null, "a lease could not be confirmed: " + answer.message());
         }
         if (answer.status() != Status.OK) {
-            call.inDoubt = !(replay && nature == Nature.ACQUIRE);
+            call.inDoubt = !(replay && effect == MethodEffect.ACQUIRE);
             return answer;
         }
         if (replay) {
-            return nature == Nature.RELEASE ? new Result(Status.OK, Boolean.valueOf(old.message()), "") : answer;
+            return effect == MethodEffect.RELEASE ? new Result(Status.OK, Boolean.valueOf(old.message()), "") : answer;
         }
-        if (nature.actsOnLease()) {
+        if (effect.actsOnLease()) {
             return answer;
         }
-        if (nature == Nature.ACQUIRE) {
+        if (effect == MethodEffect.ACQUIRE) {
             return Boolean.TRUE.equals(answer.value()) ? old : null;
         }
         if (Objects.equals(answer.incarnation(), old.incarnation())
@@ -76,10 +76,10 @@ final class Confirmation {
 
     private Call question(EncodedOperation operation) {
         String object = operation.object;
-        if (nature == Nature.ARRIVAL) {
+        if (effect == MethodEffect.ARRIVAL) {
             return Call.ofClient(Identity.NONE, Kind.READ, Operations.of("barrier", object, "status"));
         }
-        if (nature != Nature.ACQUIRE) {
+        if (effect != MethodEffect.ACQUIRE) {
             return Call.ofClient(Identity.GENERATED, Kind.CHANGE, operation);
         }
         List<@Nullable Object> arguments = new ArrayList<>(Operations.argumentsOf(operation.bytes()));

@@ -14,7 +14,7 @@ final class EncodedOperation {
     final String type;
     final String object;
     private final String method;
-    final Nature nature;
+    final MethodEffect effect;
     final int length;
 
     /** All of it, but for the elements of lent arrays. */
@@ -24,11 +24,12 @@ final class EncodedOperation {
 
     private record Loan(int at, Piece piece) {}
 
-    EncodedOperation(String type, String object, String method, Nature nature, ValueWriter encoded, boolean borrows) {
+    EncodedOperation(
+            String type, String object, String method, MethodEffect effect, ValueWriter encoded, boolean borrows) {
         this.type = type;
         this.object = object;
         this.method = method;
-        this.nature = nature;
+        this.effect = effect;
         length = Math.toIntExact(encoded.size());
         if (borrows && encoded.gapBytes() >= LEAST_LENT_BYTES) {
             own = encoded.withoutGaps();
@@ -44,17 +45,17 @@ final class EncodedOperation {
 
     /** Whether it may wait for something that it would then take from other clients. */
     boolean takes() {
-        return nature == Nature.TAKE
-                || nature == Nature.ACQUIRE
+        return effect == MethodEffect.TAKE
+                || effect == MethodEffect.ACQUIRE
                 || (type.equals("semaphore") && method.equals("reacquire"));
     }
 
     /** About how much of it a frame copies. */
     int copiedBytes() {
-        return own.length <= Frame.MAX_COPIED_BYTES ? own.length : 0;
+        return own.length <= OutgoingFrame.MAX_COPIED_BYTES ? own.length : 0;
     }
 
-    void addTo(Frame frame) {
+    void addTo(OutgoingFrame frame) {
         if (loans.isEmpty()) {
             frame.add(own);
             return;
@@ -93,7 +94,7 @@ final class EncodedOperation {
         if (isSpoiled()) {
             return own;
         }
-        Frame whole = new Frame(own.length);
+        OutgoingFrame whole = new OutgoingFrame(own.length);
         addTo(whole);
         return whole.toArray();
     }

@@ -35,9 +35,9 @@ public final class Engine {
     private final Settings settings;
     private final Environment environment;
     private final Calls calls = new Calls();
-    private final Ledger ledger;
+    private final RequestTracker tracker;
     private final Receipts receipts;
-    private final Home home;
+    private final ConnectionKeeper home;
     private final Renewal renewal;
     private final Heartbeats heartbeats;
     private final TaskHistory taskHistory = new TaskHistory();
@@ -59,9 +59,9 @@ public final class Engine {
     public Engine(Settings settings, Environment environment) {
         this.settings = settings;
         this.environment = environment;
-        ledger = new Ledger(settings, calls);
+        tracker = new RequestTracker(settings, calls);
         receipts = new Receipts(calls, environment);
-        home = new Home(this, settings, environment);
+        home = new ConnectionKeeper(this, settings, environment);
         renewal = new Renewal(environment.random());
         heartbeats = new Heartbeats(environment);
         Namespace given = settings.namespace();
@@ -82,13 +82,13 @@ public final class Engine {
 
     /** Fails the request as its deadline would, unless it already has an outcome. */
     public void giveUp(Request<?> request, String why) {
-        turn(now -> ledger.fail(request, why));
+        turn(now -> tracker.fail(request, why));
     }
 
     /** As {@link #giveUp}, but leaves the future to the caller. False if the request already has an outcome. */
     boolean withdraw(Request<?> request) {
         boolean[] withdrawn = {false};
-        turn(now -> withdrawn[0] = ledger.withdraw(request));
+        turn(now -> withdrawn[0] = tracker.withdraw(request));
         return withdrawn[0];
     }
 
@@ -98,7 +98,7 @@ public final class Engine {
         turn(now -> {
             if (finalRefusal == null && closed == null) {
                 closed = mine;
-                ledger.close(now);
+                tracker.close(now);
             } else if (closed == null) {
                 mine.complete(null);
             } else {
@@ -116,7 +116,7 @@ public final class Engine {
     }
 
     int clientNameBytes() {
-        return ledger.program.name().length;
+        return tracker.program.name().length;
     }
 
     public Optional<String> clientName() {
@@ -125,11 +125,11 @@ public final class Engine {
 
     /** A named client makes the loop's calls as one without a name does. */
     public synchronized TaskLoop beginTasks() {
-        return ledger.program.beginTasks();
+        return tracker.program.beginTasks();
     }
 
     public synchronized void endTasks(TaskLoop loop, String name, int count, boolean allDone) {
-        ledger.program.endTasks(loop, Operations.encode(TaskCalls.TYPE, name, "await", count), allDone);
+        tracker.program.endTasks(loop, Operations.encode(TaskCalls.TYPE, name, "await", count), allDone);
     }
 
     public TaskHistory taskHistory() {
@@ -174,14 +174,14 @@ public final class Engine {
             if (finalRefusal == null && home.current() != null) {
                 receipts.send(home.current().clusterTime, closed != null);
             }
-            if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= ledger.closing.limit())) {
+            if (finalRefusal == null && closed != null && (calls.size() == 0 || now >= tracker.closing.limit())) {
                 finishClosing(now);
             }
             if (finalRefusal == null) {
                 advance(now);
             }
             ended = finalRefusal == null ? null : closed;
-            finished = ledger.takeFinished();
+            finished = tracker.takeFinished();
             if (room != null && calls.bytes() <= settings.maxQueuedBytes()) {
                 freed = room;
                 room = null;
@@ -207,7 +207,7 @@ public final class Engine {
     /** The node is overloaded but getting through its calls, so only a deadline that the user chose may end this one's. */
     void heldInLine(long now) {
         if (settings.deadline() == null) {
-            calls.bePatientUntil(now + Time.nanos(Ledger.USUAL_DEADLINE));
+            calls.bePatientUntil(now + Time.nanos(RequestTracker.USUAL_DEADLINE));
         }
     }
 
@@ -232,44 +232,44 @@ public final class Engine {
         } else if (call == namespaceLookup) {
             foundNamespace(call, result);
         } else if (!receipts.answered(call, result.valueBytes())) {
-            ledger.answered(call, result);
+            tracker.answered(call, result);
         }
     }
 
     /** Ends the client before it has sent any of its user's calls. */
     void refuseAll(Status status, String message) {
         finalRefusal = new Result(status, null, message);
-        ledger.refuseAll(status, message);
+        tracker.refuseAll(status, message);
         home.close();
     }
 
     /** The client goes on, since its credentials may yet be replaced, but no call waits for that. */
     void onLockedOut(String why) {
-        ledger.failAll(why);
+        tracker.failAll(why);
     }
 
     void onClusterGone(String why) {
-        ledger.failAll(why);
+        tracker.failAll(why);
         refuseAll(Status.NO_NAMESPACE, why);
     }
 
     private void finishClosing(long now) {
         finalRefusal = CLOSED;
-        leftOver = ledger.closing.failure(home.describe());
-        ledger.failAll("the client was closed");
+        leftOver = tracker.closing.failure(home.describe());
+        tracker.failAll("the client was closed");
         home.close();
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
     private void admit(Request<?> request, long now) {
         if (finalRefusal != null || closed != null) {
-            request.failure = ledger.refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
+            request.failure = tracker.refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
         }
         if (namespace == UNKNOWN_NAMESPACE && request.failure == null && namespaceLookup == null) {
             namespaceLookup = lookUpNamespace();
         }
         long before = calls.bytes();
-        ledger.begin(request, now);
+        tracker.begin(request, now);
         if (request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
             return;
         }
@@ -277,7 +277,7 @@ public final class Engine {
             room = room == null ? new CompletableFuture<>() : room;
             request.room = room;
         } else if (before / 2 > settings.maxQueuedBytes()) { // Threads that can wait keep the first half full.
-            ledger.fail(request, before + " bytes of calls are unanswered, and this thread cannot wait for room");
+            tracker.fail(request, before + " bytes of calls are unanswered, and this thread cannot wait for room");
         }
     }
 
@@ -316,7 +316,7 @@ public final class Engine {
         tickAt = NEVER;
         if (now >= calls.due()) {
             for (Request<?> overdue : calls.review(now)) {
-                ledger.fail(overdue, "the deadline passed (" + home.describe() + ")");
+                tracker.fail(overdue, "the deadline passed (" + home.describe() + ")");
             }
         }
     }
@@ -337,7 +337,7 @@ public final class Engine {
                 channel.askForRoom(bulk.mostFrameBytes());
             }
         }
-        due = Math.min(Math.min(due, ledger.closing.limit()), Math.min(home.silenceDue(), calls.due()));
+        due = Math.min(Math.min(due, tracker.closing.limit()), Math.min(home.silenceDue(), calls.due()));
         if (due < tickAt) {
             tickAt = due;
             environment.wakeAt(due, () -> turn(this::tick));
@@ -351,12 +351,12 @@ public final class Engine {
             }
             Request<?> request = call.request;
             if (call.kind == Kind.READY) {
-                ledger.answered(call, new Result(Status.OK, null, ""));
+                tracker.answered(call, new Result(Status.OK, null, ""));
             } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
-                ledger.answered(call, new Result(Status.NO_NAMESPACE, null, message));
+                tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message));
             } else if (call.payload.isSpoiled()) {
-                ledger.answered(call, SPOILED);
+                tracker.answered(call, SPOILED);
             } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
                 // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
                 home.ping(channel, now);
@@ -379,9 +379,9 @@ public final class Engine {
         }
         calls.sent(call);
         try {
-            channel.send(call.frame(namespace, ledger.program, now), calls.size() == 1);
+            channel.send(call.frame(namespace, tracker.program, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {
-            ledger.answered(call, SPOILED);
+            tracker.answered(call, SPOILED);
         }
     }
 }

@@ -50,7 +50,7 @@ public final class Operations {
         } catch (IllegalArgumentException e) {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
-        return new EncodedOperation(type, name, method, Nature.of(type, method, arguments), out, borrows);
+        return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), out, borrows);
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {

@@ -27,7 +27,7 @@ sealed interface Payload permits SingleOperation, Chain {
     String describe();
 
     /** Asks for the operations that have no result yet, each under a header of the call's. */
-    Frame frame(Call call, long namespace, ProgramOrder program, long now);
+    OutgoingFrame frame(Call call, long namespace, ProgramOrder program, long now);
 
     /** Ends the loans of its arrays, for a call that may outlive its request. */
     default void giveBack() {

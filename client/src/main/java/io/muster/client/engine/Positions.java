@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class Positions {
     private static final long FNV_OFFSET = 0xCBF29CE484222325L;
     private static final long FNV_PRIME = 0x100000001B3L;
-    private static final Set<Nature> READS = EnumSet.of(Nature.READ, Nature.WATCH, Nature.RENEW, Nature.RELEASE);
+    private static final Set<MethodEffect> READS =
+            EnumSet.of(MethodEffect.READ, MethodEffect.WATCH, MethodEffect.RENEW, MethodEffect.RELEASE);
 
     final long floor;
-    private final ChangeCounts changes = new ChangeCounts();
+    private final ChangeNumbers changes = new ChangeNumbers();
 
     /** Since the anchor. Null if there are none, as a new map is in the cache and a kept one is not. */
     private @Nullable Map<EncodedOperation, Long> reads;
@@ -47,9 +48,9 @@ final class Positions {
     Position take(Request<?> request) {
         EncodedOperation operation = request.payload.current();
         String object = operation.object;
-        Nature nature = natureOf(request);
+        MethodEffect effect = effectOf(request);
         long ownOrdinal = ordinal == 0 ? 0 : ordinal++;
-        if (!READS.contains(nature)) {
+        if (!READS.contains(effect)) {
             long count = changes.increment(object);
             anchorAt(fnv(FNV_OFFSET, object.getBytes(StandardCharsets.UTF_8)) + count + branch);
             return new Position(floor, sequence++, ownOrdinal, count, 0, 0);
@@ -57,7 +58,7 @@ final class Positions {
         reads = reads == null ? new HashMap<>(2) : reads;
         long repeat = reads.merge(operation, 1L, Long::sum);
         Position position = new Position(floor, sequence, ownOrdinal, changes.of(object), repeat, anchor);
-        if (nature == Nature.WATCH || nature == Nature.RELEASE) {
+        if (effect == MethodEffect.WATCH || effect == MethodEffect.RELEASE) {
             waitedFor(operation.bytes());
         }
         return position;
@@ -74,11 +75,11 @@ final class Positions {
     }
 
     static boolean isChange(Request<?> request) {
-        return !READS.contains(natureOf(request));
+        return !READS.contains(effectOf(request));
     }
 
-    private static Nature natureOf(Request<?> request) {
-        return request.kind == Request.Kind.READ ? Nature.READ : request.payload.current().nature;
+    private static MethodEffect effectOf(Request<?> request) {
+        return request.kind == Request.Kind.READ ? MethodEffect.READ : request.payload.current().effect;
     }
 
     private void anchorAt(long newAnchor) {

@@ -65,8 +65,8 @@ final class ProgramOrder {
         if (!(request.payload instanceof SingleOperation) || !request.kind.canBeChained()) {
             return false;
         }
-        Nature nature = request.payload.current().nature;
-        return request.kind == Request.Kind.READ || nature == Nature.READ || nature == Nature.WATCH;
+        MethodEffect effect = request.payload.current().effect;
+        return request.kind == Request.Kind.READ || effect == MethodEffect.READ || effect == MethodEffect.WATCH;
     }
 
     TaskLoop beginTasks() {

@@ -53,8 +53,9 @@ final class Receipts {
         if (resultBytes >= LEAST_BYTES && call.id != null && !call.system) {
             Receipt receipt = new Receipt(operationFor(call.payload.current()), call.id, call.sequence);
             // All who waited share one copy of these, which is not worth a call from each in every round.
-            Nature nature = call.nature();
-            receipt.urgent = resultBytes >= URGENT_BYTES && nature != Nature.WATCH && nature != Nature.NAMED_ARRIVAL;
+            MethodEffect effect = call.effect();
+            receipt.urgent =
+                    resultBytes >= URGENT_BYTES && effect != MethodEffect.WATCH && effect != MethodEffect.NAMED_ARRIVAL;
             add(receipt);
         }
         return false;

@@ -40,7 +40,7 @@ record Result(
             return null;
         }
         int done = call.payload.doneCount();
-        if (status == Status.WAIT_LIMIT && call.nature() == Nature.NAMED_ARRIVAL) {
+        if (status == Status.WAIT_LIMIT && call.effect() == MethodEffect.NAMED_ARRIVAL) {
             var failure = new OutcomeUnknownException(status, message + ", and a named party's arrival still counts");
             return call.payload instanceof Chain ? new ChainBrokenException(done + 1, failure) : failure;
         }

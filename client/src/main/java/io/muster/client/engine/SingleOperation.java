@@ -55,9 +55,9 @@ final class SingleOperation implements Payload {
     }
 
     @Override
-    public Frame frame(Call call, long namespace, ProgramOrder program, long now) {
+    public OutgoingFrame frame(Call call, long namespace, ProgramOrder program, long now) {
         int capacity = Chain.HEADER_BYTES + Long.BYTES * 2 + program.name().length + operation.copiedBytes();
-        Frame frame = Frame.begin(Frames.CALL, call.requestId, capacity);
+        OutgoingFrame frame = OutgoingFrame.begin(Frames.CALL, call.requestId, capacity);
         call.writeHeader(frame.out, namespace, program, 0, now);
         operation.addTo(frame);
         return frame.end();

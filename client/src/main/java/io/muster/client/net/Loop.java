@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import io.muster.protocol.net.PollPacer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -50,7 +51,7 @@ final class Loop extends Thread {
     private final Queue<SocketLink> unflushed = new ArrayDeque<>();
     private final Alarms alarms = new Alarms();
     private final Consumer<SelectionKey> onReady = this::serve;
-    private final Pacer pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
+    private final PollPacer pacer = new PollPacer(BUSY_EVENTS_PER_SECOND);
     private volatile long asleepUntil = AWAKE;
 
     private Loop(int index) throws IOException {

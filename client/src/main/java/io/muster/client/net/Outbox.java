@@ -1,6 +1,6 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.Frame;
+import io.muster.client.engine.OutgoingFrame;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +12,12 @@ final class Outbox {
     private long bytes;
 
     private static final class Node {
-        final Frame frame;
+        final OutgoingFrame frame;
 
         @Nullable
         Node next;
 
-        Node(Frame frame) {
+        Node(OutgoingFrame frame) {
             this.frame = frame;
         }
     }
@@ -30,7 +30,7 @@ final class Outbox {
         return bytes == 0;
     }
 
-    void add(Frame frame) {
+    void add(OutgoingFrame frame) {
         Node node = new Node(frame);
         append(node, node, frame.length());
     }

@@ -1,12 +1,13 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.Frame;
 import io.muster.client.engine.Link;
+import io.muster.client.engine.OutgoingFrame;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.net.HostResolver;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,7 +36,7 @@ final class RacingLink implements Link {
     private static final int WAVES_AFTER_REFUSAL = 4;
 
     private final String host;
-    private final Names names;
+    private final HostResolver names;
     private final BiFunction<InetAddress, Listener, Link> opener;
     private final Loop loop;
     private final Listener listener;
@@ -50,7 +51,11 @@ final class RacingLink implements Link {
     private int wavesSinceRefusal;
 
     private RacingLink(
-            String host, Names names, BiFunction<InetAddress, Listener, Link> opener, Loop loop, Listener listener) {
+            String host,
+            HostResolver names,
+            BiFunction<InetAddress, Listener, Link> opener,
+            Loop loop,
+            Listener listener) {
         this.host = host;
         this.names = names;
         this.opener = opener;
@@ -59,7 +64,11 @@ final class RacingLink implements Link {
     }
 
     static Link open(
-            String host, Names names, BiFunction<InetAddress, Listener, Link> opener, Loop loop, Listener listener) {
+            String host,
+            HostResolver names,
+            BiFunction<InetAddress, Listener, Link> opener,
+            Loop loop,
+            Listener listener) {
         RacingLink link = new RacingLink(host, names, opener, loop, listener);
         link.lookUp();
         return link;
@@ -80,7 +89,7 @@ final class RacingLink implements Link {
     }
 
     @Override
-    public boolean send(Frame frame, boolean alone) {
+    public boolean send(OutgoingFrame frame, boolean alone) {
         Link won = winner;
         return won == null ? Link.super.send(frame, alone) : won.send(frame, alone);
     }

@@ -4,6 +4,8 @@ import io.muster.client.MusterException;
 import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.client.engine.Suspects;
+import io.muster.protocol.net.HostResolver;
+import io.muster.protocol.net.Tls;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
@@ -16,7 +18,7 @@ public final class SocketEnvironment implements Environment {
     private static final Suspects SUSPECTS = new Suspects();
 
     private final @Nullable Supplier<Tls> tls;
-    private final Names names;
+    private final HostResolver names;
     private final RandomGenerator random =
             new SplittableRandom(ThreadLocalRandom.current().nextLong());
     private final Loop loop = Loop.next();
@@ -24,10 +26,10 @@ public final class SocketEnvironment implements Environment {
 
     /** Throws {@link IllegalArgumentException} if an address is not of the form HOST:PORT. */
     public SocketEnvironment(List<String> addresses, @Nullable Supplier<Tls> tls) {
-        this(addresses, tls, Names.SYSTEM);
+        this(addresses, tls, HostResolver.SYSTEM);
     }
 
-    SocketEnvironment(List<String> addresses, @Nullable Supplier<Tls> tls, Names names) {
+    SocketEnvironment(List<String> addresses, @Nullable Supplier<Tls> tls, HostResolver names) {
         for (String address : addresses) {
             Endpoint.parse(address);
         }

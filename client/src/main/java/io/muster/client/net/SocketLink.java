@@ -1,8 +1,10 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.Frame;
 import io.muster.client.engine.LentArrayChangedException;
 import io.muster.client.engine.Link;
+import io.muster.client.engine.OutgoingFrame;
+import io.muster.protocol.net.HostResolver;
+import io.muster.protocol.net.Tls;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,7 +51,7 @@ final class SocketLink implements Link {
         wire = encrypted ? new Outbox() : frames;
     }
 
-    static Link open(String address, @Nullable Tls trust, Names names, Loop loop, Listener listener) {
+    static Link open(String address, @Nullable Tls trust, HostResolver names, Loop loop, Listener listener) {
         try {
             Endpoint endpoint = Endpoint.parse(address);
             if (endpoint.isNumeric()) {
@@ -79,11 +81,11 @@ final class SocketLink implements Link {
 
     @Override
     public boolean send(byte[] frame, boolean alone) {
-        return send(Frame.of(frame), alone);
+        return send(OutgoingFrame.of(frame), alone);
     }
 
     @Override
-    public boolean send(Frame frame, boolean alone) {
+    public boolean send(OutgoingFrame frame, boolean alone) {
         return (mayWriteDirectly(alone) && writeDirectly(frame)) || queue(frame);
     }
 
@@ -91,7 +93,7 @@ final class SocketLink implements Link {
         return alone && !(Thread.currentThread() instanceof Loop);
     }
 
-    private boolean queue(Frame frame) {
+    private boolean queue(OutgoingFrame frame) {
         if (inbox.add(frame)) {
             if (Thread.currentThread() instanceof Loop current) {
                 current.flushSoon(this);
@@ -207,7 +209,7 @@ final class SocketLink implements Link {
     }
 
     /** Saves waking the loop, and says whether it took the frame. A failure is left for the loop to meet again. */
-    private synchronized boolean writeDirectly(Frame frame) {
+    private synchronized boolean writeDirectly(OutgoingFrame frame) {
         if (socket == null
                 || !connected
                 || tls != null
@@ -219,7 +221,7 @@ final class SocketLink implements Link {
             byte[] bytes = frame.toArray();
             int written = socket.write(ByteBuffer.wrap(bytes));
             if (written < bytes.length) {
-                inbox.add(Frame.of(Arrays.copyOfRange(bytes, written, bytes.length)));
+                inbox.add(OutgoingFrame.of(Arrays.copyOfRange(bytes, written, bytes.length)));
                 loop.execute(this::flush);
             }
             return true;

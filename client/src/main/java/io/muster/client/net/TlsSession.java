@@ -1,6 +1,7 @@
 package io.muster.client.net;
 
-import io.muster.client.engine.Frame;
+import io.muster.client.engine.OutgoingFrame;
+import io.muster.protocol.net.Tls;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import javax.net.ssl.SSLEngine;
@@ -53,7 +54,7 @@ final class TlsSession {
             if (result.bytesProduced() == 0) {
                 return;
             }
-            records.add(Frame.of(Arrays.copyOf(record.array(), record.position())));
+            records.add(OutgoingFrame.of(Arrays.copyOf(record.array(), record.position())));
             frames.remove(result.bytesConsumed());
             if (!plain.hasRemaining()) {
                 frames.peek(plain);

@@ -11,6 +11,7 @@ import io.muster.client.SocketNode;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import io.muster.protocol.net.HostResolver;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -36,8 +37,8 @@ class NamesTest {
     private final InetAddress live = InetAddress.getLoopbackAddress();
     private final Queue<AutoCloseable> opened = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<List<InetAddress>> silence = new CompletableFuture<>();
-    private volatile Names.Resolver resolver = host -> silence.join();
-    private final Names names = new Names(host -> resolver.resolve(host));
+    private volatile HostResolver.Resolver resolver = host -> silence.join();
+    private final HostResolver names = new HostResolver(host -> resolver.resolve(host));
     private int lastHost = 1;
 
     NamesTest() throws IOException {}
@@ -115,12 +116,12 @@ class NamesTest {
         resolver = host -> List.of(live);
         Muster client = client(named("once"));
         client.call("value", "v", "set", 1L);
-        List<Names.Resolver> faults = List.of(
+        List<HostResolver.Resolver> faults = List.of(
                 host -> {
                     throw new UnknownHostException(host);
                 },
                 host -> silence.join());
-        for (Names.Resolver fault : faults) {
+        for (HostResolver.Resolver fault : faults) {
             resolver = fault;
             node.dropConnections();
             assertThat(client.call("value", "v", "set", 2L)).isEqualTo(2L);

@@ -1,5 +1,6 @@
 package io.muster.node.combine;
 
+import io.muster.node.wire.FleetShare;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**

@@ -1,7 +1,7 @@
 package io.muster.node.combine;
 
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.Combiner;
+import io.muster.objects.core.Combiner;
 import io.muster.protocol.CallView;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.muster.node.combine;
 
-import io.muster.node.relay.EnvelopeWriter;
-import io.muster.objects.Combiner;
-import io.muster.objects.Partial;
+import io.muster.node.wire.EnvelopeWriter;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.CallView;
-import io.muster.state.CombinedMembers;
+import io.muster.state.records.CombinedMembers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

@@ -1,7 +1,9 @@
 package io.muster.node.combine;
 
-import io.muster.node.relay.EnvelopeWriter;
-import io.muster.objects.Partial;
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.EnvelopeWriter;
+import io.muster.node.wire.FleetShare;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;

@@ -1,6 +1,7 @@
 package io.muster.node.combine;
 
-import io.muster.node.relay.Envelopes;
+import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.FleetShare;
 import io.muster.protocol.ByteWriter;
 import java.util.function.LongSupplier;
 

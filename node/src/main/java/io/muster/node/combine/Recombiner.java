@@ -1,15 +1,16 @@
 package io.muster.node.combine;
 
-import io.muster.node.relay.Envelopes;
-import io.muster.objects.Combiner;
-import io.muster.objects.Partial;
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.Envelopes;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
-import io.muster.state.CombinedMembers;
-import io.muster.state.Envelope;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
+import io.muster.state.records.CombinedMembers;
+import io.muster.state.records.Envelope;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;

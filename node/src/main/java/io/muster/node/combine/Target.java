@@ -1,6 +1,6 @@
 package io.muster.node.combine;
 
-import io.muster.objects.Partial;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.CallView;
 import java.util.Arrays;
 

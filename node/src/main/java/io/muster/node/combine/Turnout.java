@@ -1,5 +1,6 @@
 package io.muster.node.combine;
 
+import io.muster.node.wire.FleetShare;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 

@@ -1,7 +1,7 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.Query;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class Contacts {
     private static final long QUERY_GAP_MILLIS = 40;
 
-    private final OwnEpoch own;
+    private final LocalEpoch own;
     private final NodeClock clock;
     private final Peers peers;
     private final Int2ObjectMap<KnownPeer> byId = new Int2ObjectOpenHashMap<>();
 
-    Contacts(OwnEpoch own, NodeClock clock, Peers peers) {
+    Contacts(LocalEpoch own, NodeClock clock, Peers peers) {
         this.own = own;
         this.clock = clock;
         this.peers = peers;
@@ -67,11 +67,11 @@ final class Contacts {
         }
     }
 
-    void knockAtFormer(String address) {
-        peers.knockAtFormer(address);
+    void probeAtFormer(String address) {
+        peers.probeAtFormer(address);
     }
 
-    void knockAtSeeds() {
-        peers.knockAtSeeds();
+    void probeAtSeeds() {
+        peers.probeAtSeeds();
     }
 }

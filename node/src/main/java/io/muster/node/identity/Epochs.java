@@ -1,5 +1,6 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.Claim;
 import io.muster.node.identity.Handshake.InUse;
 import io.muster.node.identity.Handshake.MapChanges;
@@ -12,10 +13,9 @@ import io.muster.node.identity.Handshake.Sighting;
 import io.muster.node.identity.Handshake.Ticket;
 import io.muster.node.identity.Handshake.TicketHeld;
 import io.muster.node.identity.Handshake.TicketHonoured;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.storage.Store;
@@ -46,10 +46,10 @@ public final class Epochs implements Peers.Header {
     private final LocalReplicas replicas;
     private final Supplier<ClusterMap> map;
     private final UpgradeGuard upgrades;
-    private final OwnEpoch own;
+    private final LocalEpoch own;
     private final Contacts contacts;
     private final HeldTickets heldTickets;
-    private final OwnTicket ownTicket;
+    private final LocalTicket ownTicket;
     private final PeerVerifier verifier;
     private final PeerSearch search;
     private final Rejoin rejoin;
@@ -76,10 +76,10 @@ public final class Epochs implements Peers.Header {
         this.replicas = replicas;
         this.map = map;
         upgrades = new UpgradeGuard(store, contents, replicas);
-        own = new OwnEpoch(store, contents, random);
+        own = new LocalEpoch(store, contents, random);
         contacts = new Contacts(own, clock, peers);
         heldTickets = new HeldTickets(store, contents, contacts, replicas);
-        ownTicket = new OwnTicket(self.id(), store, own, contacts, replicas);
+        ownTicket = new LocalTicket(self.id(), store, own, contacts, replicas);
         verifier = new PeerVerifier(store, contents, clock, peers, contacts, replicas, heldTickets, upgrades, map);
         rejoin = new Rejoin(self.id(), clock, random, contacts, verifier, replicas, map);
         boolean hasRunBefore =
@@ -296,7 +296,7 @@ public final class Epochs implements Peers.Header {
         }
     }
 
-    /** Backups seldom speak to each other, and must not have to meet first when their primary dies. */
+    /** Followers seldom speak to each other, and must not have to meet first when their primary dies. */
     private void queryPartners() {
         nextPartnerQueryAt = clock.now() + PARTNER_QUERY_MILLIS;
         for (int node : replicas.partners()) {

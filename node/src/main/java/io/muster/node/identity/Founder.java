@@ -1,10 +1,9 @@
 package io.muster.node.identity;
 
-import io.muster.node.Seat;
 import io.muster.node.identity.FoundingStatement.Founded;
 import io.muster.node.identity.FoundingStatement.Waiting;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -44,8 +43,8 @@ public final class Founder {
     /** How a round of questions ended. */
     public enum Outcome {
         WAITING,
-        /** The folder now has its {@link Seat}. */
-        SEATED,
+        /** The folder now has its {@link NodeIdentity}. */
+        HAS_IDENTITY,
         /** A cluster of this name was founded without this folder, which can only join it like any blank one. */
         TOO_LATE
     }
@@ -72,7 +71,7 @@ public final class Founder {
                 : ClusterMap.decode(new ByteReader(saved).blob()).clusterName();
     }
 
-    /** For a prepared folder without a seat. The token is drawn only now, so that copies of such a folder differ. */
+    /** For a prepared folder without an identity. The token is drawn only now, so that copies of such a folder differ. */
     public static Founder start(Store store, Store.Contents contents, RandomGenerator random) {
         ByteReader in = new ByteReader(contents.records().getOrDefault(PLAN_KEY, new byte[0]));
         ClusterMap firstMap = ClusterMap.decode(in.blob());
@@ -86,10 +85,10 @@ public final class Founder {
         return new Founder(store, random, node, firstMap, token);
     }
 
-    /** What a node that has a seat tells founders. */
-    public static byte[] statementOf(Seat seat, Store.Contents contents) {
+    /** What a node that has an identity tells founders. */
+    public static byte[] statementOf(NodeIdentity identity, Store.Contents contents) {
         return contents.records()
-                .getOrDefault(FOUNDED_KEY, new Founded(seat.map().clusterId(), List.of()).encode());
+                .getOrDefault(FOUNDED_KEY, new Founded(identity.map().clusterId(), List.of()).encode());
     }
 
     /** What this founder tells the others. */
@@ -128,7 +127,7 @@ public final class Founder {
         }));
         for (Founded cluster : namesakes) {
             if (cluster.tokens().contains(self.token())) {
-                return takeSeat(cluster);
+                return takeIdentity(cluster);
             }
         }
         if (!namesakes.isEmpty()) {
@@ -176,17 +175,17 @@ public final class Founder {
         if (tokens.size() < firstMap.members().size()) {
             return Outcome.WAITING;
         } else if (isConfirming) {
-            return takeSeat(new Founded(firstMap.drawClusterId(random), List.copyOf(tokens.values())));
+            return takeIdentity(new Founded(firstMap.drawClusterId(random), List.copyOf(tokens.values())));
         }
         isConfirming = true;
         tokens.clear();
         return Outcome.WAITING;
     }
 
-    private Outcome takeSeat(Founded cluster) {
+    private Outcome takeIdentity(Founded cluster) {
         store.saveRecord(FOUNDED_KEY, cluster.encode());
-        new Seat(self.node(), firstMap.withClusterId(cluster.clusterId())).found(store);
-        return Outcome.SEATED;
+        new NodeIdentity(self.node(), firstMap.withClusterId(cluster.clusterId())).found(store);
+        return Outcome.HAS_IDENTITY;
     }
 
     /** The first founder is the one that draws the id. */

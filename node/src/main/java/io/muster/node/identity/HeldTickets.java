@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The tickets that stopped peers have left here, as {@link OwnTicket} describes. One is used up in the very write that
+ * The tickets that stopped peers have left here, as {@link LocalTicket} describes. One is used up in the very write that
  * accepts its owner's next epoch, so of all the copies of a folder at most one gets it.
  */
 final class HeldTickets {

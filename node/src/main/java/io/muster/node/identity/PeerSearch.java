@@ -2,9 +2,9 @@ package io.muster.node.identity;
 
 import io.muster.node.identity.Handshake.Search;
 import io.muster.node.identity.Handshake.Sighting;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
-import io.muster.state.Slots;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.state.core.Slots;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class PeerSearch {
     private static final long FIRST_GAP_MILLIS = 500;
     private static final long LONGEST_GAP_MILLIS = 10_000;
-    private static final long KNOCK_EVERY_MILLIS = 400;
+    private static final long PROBE_EVERY_MILLIS = 400;
     private static final int FORMER_MEMBERS_WATCHED = 5;
 
     private final Member self;
@@ -23,7 +23,7 @@ final class PeerSearch {
     private final LocalReplicas replicas;
     private long gapMillis = FIRST_GAP_MILLIS;
     private long nextAt;
-    private long nextKnockAt;
+    private long nextProbeAt;
     private long lastRoundAt;
     private Set<Integer> probed = Set.of();
 
@@ -36,9 +36,9 @@ final class PeerSearch {
 
     /** @param wanted the nodes that are needed besides the partners */
     void tick(long now, ClusterMap map, boolean recognised, Supplier<Set<Integer>> wanted) {
-        if (now >= nextKnockAt) {
-            nextKnockAt = now + KNOCK_EVERY_MILLIS;
-            formerAddresses(map).forEach(contacts::knockAtFormer);
+        if (now >= nextProbeAt) {
+            nextProbeAt = now + PROBE_EVERY_MILLIS;
+            formerAddresses(map).forEach(contacts::probeAtFormer);
         }
         if (now < nextAt) {
             return;
@@ -54,10 +54,10 @@ final class PeerSearch {
         Set<Integer> unanswered = probeQuietPeers(missing, now);
         missing.removeIf(node -> contacts.of(node).history != null && !unanswered.contains(node));
         if (!missing.isEmpty() || !recognised) {
-            contacts.knockAtSeeds();
+            contacts.probeAtSeeds();
             String listed = map.addressOf(self.id());
             if (listed != null && !listed.equals(self.address())) {
-                contacts.knockAtFormer(listed); // Two nodes may have swapped addresses.
+                contacts.probeAtFormer(listed); // Two nodes may have swapped addresses.
             }
         }
         for (KnownPeer helper : contacts.all()) {

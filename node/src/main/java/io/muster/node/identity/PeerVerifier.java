@@ -1,13 +1,13 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.Claim;
 import io.muster.node.identity.Handshake.InUse;
 import io.muster.node.identity.Handshake.Refusal;
 import io.muster.node.identity.KnownPeer.Challenge;
-import io.muster.node.link.NodeClock;
 import io.muster.node.link.Peers;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.storage.Store;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,13 +1,13 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Handshake.MapChanges;
 import io.muster.node.identity.Handshake.RejoinRequest;
 import io.muster.node.identity.Handshake.RejoinVote;
-import io.muster.node.link.NodeClock;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Group;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.replication.Membership;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -108,7 +108,7 @@ final class Rejoin {
     private List<Integer> electorates() {
         return map.get().groups().stream()
                 .filter(group -> group.id() == Slots.DIRECTORY || group.nodes().contains(self))
-                .map(Group::id)
+                .map(GroupPlacement::id)
                 .toList();
     }
 

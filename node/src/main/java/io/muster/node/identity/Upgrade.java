@@ -1,9 +1,8 @@
 package io.muster.node.identity;
 
-import io.muster.node.group.GroupRecord;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.replication.Position;
+import io.muster.replication.LogPosition;
 import io.muster.storage.Store;
 import java.util.List;
 import java.util.Map;
@@ -21,14 +20,14 @@ public record Upgrade(Map<Integer, Long> own, Map<Integer, Long> highest) {
 
     /** Whether version 0.1.0 went on with a node's folder after the upgrade that the first folder is from. */
     public static boolean wasGivenUp(Map<Integer, byte[]> records, int node, Map<Integer, byte[]> nodeRecords) {
-        DiskHistory history = OwnEpoch.savedIn(nodeRecords);
+        DiskHistory history = LocalEpoch.savedIn(nodeRecords);
         return in(records).isOvertakenBy(in(nodeRecords))
                 && PeerWatermarks.savedIn(records).getOrDefault(node, List.of()).stream()
                         .anyMatch(watermark -> history == null || !history.covers(watermark));
     }
 
     static Upgrade in(Map<Integer, byte[]> records) {
-        if (OwnEpoch.savedIn(records) != null) {
+        if (LocalEpoch.savedIn(records) != null) {
             byte[] saved = records.get(KEY);
             return saved == null ? new Upgrade(Map.of(), Map.of()) : read(new ByteReader(saved));
         }
@@ -37,7 +36,7 @@ public record Upgrade(Map<Integer, Long> own, Map<Integer, Long> highest) {
                 .tailMap(0)
                 .forEach((group, record) ->
                         terms.put(group, GroupRecord.decode(record).hardState().term()));
-        terms.values().removeIf(term -> term <= Position.BIRTH.term());
+        terms.values().removeIf(term -> term <= LogPosition.BIRTH.term());
         return new Upgrade(terms, terms);
     }
 

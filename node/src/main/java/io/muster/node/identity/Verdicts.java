@@ -1,10 +1,10 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.identity.Handshake.InUse;
-import io.muster.node.link.NodeClock;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

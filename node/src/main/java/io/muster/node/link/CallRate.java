@@ -1,5 +1,7 @@
 package io.muster.node.link;
 
+import io.muster.node.env.NodeClock;
+
 /** Tells whether a node is busy sending small calls. It takes half the rate to stay busy, so that the answer seldom flips. */
 final class CallRate {
     private static final long WINDOW_MILLIS = 250;

@@ -1,9 +1,11 @@
 package io.muster.node.link;
 
-import io.muster.node.Lane;
-import io.muster.node.relay.CallSection;
-import io.muster.node.relay.Envelopes;
-import io.muster.placement.ClusterMap;
+import io.muster.node.env.JunctionSettings;
+import io.muster.node.env.Lane;
+import io.muster.node.env.NodeClock;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -26,7 +28,7 @@ public final class Junctions {
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
-    private final Square square;
+    private final JunctionGrid grid;
     private final Pathfinder pathfinder;
     private final Int2ObjectMap<Way> waysBack = new Int2ObjectOpenHashMap<>();
     /** When each primary was last told the way back, by a probe. */
@@ -38,12 +40,12 @@ public final class Junctions {
         this.self = self;
         this.peers = peers;
         this.clock = clock;
-        square = new Square(self, peers, clock, settings);
-        pathfinder = new Pathfinder(square, peers, clock, this::probe);
+        grid = new JunctionGrid(self, peers, clock, settings);
+        pathfinder = new Pathfinder(grid, peers, clock, this::probe);
     }
 
     public void useMap(ClusterMap map) {
-        square.useMap(map);
+        grid.useMap(map);
     }
 
     /** Reports each node whose calls have left a way that may have lost them. */
@@ -66,7 +68,7 @@ public final class Junctions {
     }
 
     public void sendCalls(int primary, CallSection calls) {
-        square.noteSent(calls);
+        grid.noteSent(calls);
         Way way = pathfinder.take(primary);
         if (calls.kind() == Envelopes.Kind.COMBINED
                 && !way.isDirect()
@@ -203,6 +205,6 @@ public final class Junctions {
 
     private Way wayBackTo(int node) {
         Way way = waysBack.get(node);
-        return way == null ? square.usualWayBackTo(node) : way;
+        return way == null ? grid.usualWayBackTo(node) : way;
     }
 }

@@ -1,5 +1,6 @@
 package io.muster.node.link;
 
+import io.muster.node.env.NodeClock;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,7 +25,7 @@ final class Pathfinder {
     /** How often a detour is reconsidered, and for how long a doubt that nobody repeats is kept. */
     private static final long REVIEW_MILLIS = 1000;
 
-    private final Square square;
+    private final JunctionGrid grid;
     private final Peers peers;
     private final NodeClock clock;
     private final Prober prober;
@@ -64,8 +65,8 @@ final class Pathfinder {
         }
     }
 
-    Pathfinder(Square square, Peers peers, NodeClock clock, Prober prober) {
-        this.square = square;
+    Pathfinder(JunctionGrid grid, Peers peers, NodeClock clock, Prober prober) {
+        this.grid = grid;
         this.peers = peers;
         this.clock = clock;
         this.prober = prober;
@@ -74,12 +75,12 @@ final class Pathfinder {
     /** For a message that is about to be sent. */
     Way take(int node) {
         Destination to = destination(node);
-        Way usual = square.usualWayTo(node);
+        Way usual = grid.usualWayTo(node);
         if (to.detour == null && !usual.isDirect() && isLost(usual.first())) {
             if (to.lastTaken.equals(usual)) {
                 lossy.add(node);
             }
-            leave(to, square.secondWayTo(node));
+            leave(to, grid.secondWayTo(node));
         }
         if (to.detour != null && clock.now() - to.reviewedAt >= REVIEW_MILLIS) {
             to.reviewedAt = clock.now();
@@ -122,7 +123,7 @@ final class Pathfinder {
         onAnswer(node, way);
         Destination from = destination(node);
         if (from.silentSince == 0) {
-            if (way.equals(square.usualWayTo(node))) {
+            if (way.equals(grid.usualWayTo(node))) {
                 from.detour = null; // Both ways work, so nothing has been lost.
             }
         } else if (from.better == null && sentAt > from.silentSince) {
@@ -162,8 +163,8 @@ final class Pathfinder {
     private void probeOtherWays(Destination to, long now) {
         to.nextProbeAt = now + Math.clamp((now - to.silentSince) / 2, FIRST_PROBE_GAP_MILLIS, LONGEST_PROBE_GAP_MILLIS);
         Way inUse = take(to.node);
-        Way spare = square.spareWayTo(to.node, to.turn);
-        Stream.of(inUse, square.usualWayTo(to.node), square.secondWayTo(to.node), spare)
+        Way spare = grid.spareWayTo(to.node, to.turn);
+        Stream.of(inUse, grid.usualWayTo(to.node), grid.secondWayTo(to.node), spare)
                 .distinct()
                 .limit(to.turn++ == 0 ? 2 : Long.MAX_VALUE) // Or a longer way might win the race against the next best.
                 .forEach(way -> prober.probe(to.node, way, way.equals(inUse)));

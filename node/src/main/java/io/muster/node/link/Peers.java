@@ -2,8 +2,9 @@ package io.muster.node.link;
 
 import static java.util.Objects.requireNonNull;
 
-import io.muster.node.Lane;
-import io.muster.node.Network;
+import io.muster.node.env.Lane;
+import io.muster.node.env.Network;
+import io.muster.node.env.NodeClock;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,7 +25,7 @@ public final class Peers {
 
     private static final int ATTACHED_BYTES = 2 << 20;
 
-    /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones (O4). */
+    /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones. */
     private static final long REOPEN_AFTER_MILLIS = 1500;
 
     /** Messages of this size or more belong on the bulk lane. */
@@ -183,12 +184,12 @@ public final class Peers {
         return since == 0 ? 0 : clock.now() - since;
     }
 
-    public void knockAtFormer(String address) {
-        network.knockAtFormer(address);
+    public void probeAtFormer(String address) {
+        network.probeAtFormer(address);
     }
 
-    public void knockAtSeeds() {
-        network.knockAtSeeds();
+    public void probeAtSeeds() {
+        network.probeAtSeeds();
     }
 
     public void flush() {

@@ -1,6 +1,6 @@
 package io.muster.node.relay;
 
-import io.muster.placement.SystemTypes;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -32,10 +32,10 @@ final class Admission {
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
     private static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
 
-    private final Home home;
+    private final RelayNode home;
     private final long staleStampMillis;
 
-    Admission(Home home, long staleStampMillis) {
+    Admission(RelayNode home, long staleStampMillis) {
         this.home = home;
         this.staleStampMillis = staleStampMillis;
     }

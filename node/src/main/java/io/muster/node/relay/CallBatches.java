@@ -1,7 +1,10 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathCounters;
-import io.muster.node.PathEvent;
+import io.muster.node.status.PathCounters;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.EnvelopeWriter;
+import io.muster.node.wire.Envelopes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,7 +14,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** The calls that a relay has gathered in this turn, by group and kind. */
-final class CallBatches {
+public final class CallBatches {
     private static final int KINDS = 4;
 
     /** Calls this large travel alone, so that the node can keep them out of the way of small ones. */
@@ -25,7 +28,7 @@ final class CallBatches {
     private final PathCounters counters;
     private int gatheredBytes;
 
-    CallBatches(int origin, PathCounters counters) {
+    public CallBatches(int origin, PathCounters counters) {
         this.counters = counters;
         this.origin = origin;
     }
@@ -34,7 +37,7 @@ final class CallBatches {
         return gatheredBytes;
     }
 
-    void add(PendingCall call, boolean again) {
+    public void add(PendingCall call, boolean again) {
         gatheredBytes += call.length;
         if (call.form == PendingCall.Form.COMBINED) {
             counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
@@ -69,8 +72,8 @@ final class CallBatches {
         }
     }
 
-    /** Everything gathered, as {@link Home#forward} takes it. */
-    List<CallSection> take() {
+    /** Everything gathered, as {@link RelayNode#forward} takes it. */
+    public List<CallSection> take() {
         for (int i = 0; i < openKeys.size(); i++) {
             int key = openKeys.getInt(i);
             EnvelopeWriter run = open.remove(key);

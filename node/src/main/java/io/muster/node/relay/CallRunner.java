@@ -1,17 +1,17 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathEvent;
 import io.muster.node.combine.Rendezvous;
 import io.muster.node.relay.PendingCall.Form;
 import io.muster.node.relay.PendingCalls.Share;
+import io.muster.node.status.PathEvent;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
-import io.muster.state.Envelope;
-import io.muster.state.Leases;
-import io.muster.state.Slots;
+import io.muster.state.apply.WaitLeases;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -26,7 +26,7 @@ final class CallRunner {
     private static final int PARTS_WITHOUT_ROOM = 4;
 
     private final Relay relay;
-    private final Home home;
+    private final RelayNode home;
     private final int origin;
     private final Admission admission;
     private final RelayBudget budget;
@@ -149,7 +149,7 @@ final class CallRunner {
     }
 
     /** The node has not kept such a call, so it is the client that must send it again. */
-    void onDeskAnswer(long tag, byte[] result) {
+    void onBatcherAnswer(long tag, byte[] result) {
         PendingCall call = pending.find(tag);
         if (call != null && Status.of(result[0]).outcome() == Status.Outcome.SEND_AGAIN) {
             end(call, result, 0, result.length);
@@ -191,7 +191,7 @@ final class CallRunner {
         call.isRead = view.isRead();
         call.headerLength = view.operationOffset() - call.offset;
         call.mayHaveRun = view.kind() != CallHeader.GENERATED || isRetry;
-        call.leaseHolder = Leases.holderOf(view);
+        call.leaseHolder = WaitLeases.holderOf(view);
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
         pending.tag(call, pending.isCrowded() || call.holdsUpMuch());

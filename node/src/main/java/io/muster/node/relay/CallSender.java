@@ -1,8 +1,8 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathCounters;
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.state.Leases;
+import io.muster.node.status.PathCounters;
+import io.muster.state.apply.WaitLeases;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -43,7 +43,7 @@ final class CallSender {
     /** A scan looks at every call, so a backlog is scanned more rarely, or it would never drain. */
     private static final int SCANNED_PER_MILLI = 500;
 
-    private final Home home;
+    private final RelayNode home;
     private final RandomGenerator random;
     private final PendingCalls pending;
     private final HandedBack handedBack;
@@ -61,7 +61,7 @@ final class CallSender {
     private long nextRenewalAt;
 
     CallSender(
-            Home home,
+            RelayNode home,
             int origin,
             int[] groupIds,
             PendingCalls pending,
@@ -204,7 +204,7 @@ final class CallSender {
             return;
         }
         if (now >= nextRenewalAt) {
-            nextRenewalAt = now + Leases.RENEW_EVERY_MILLIS;
+            nextRenewalAt = now + WaitLeases.RENEW_EVERY_MILLIS;
             renewedLeases.clear();
         }
         IntSet slowGroups = new IntOpenHashSet();
@@ -254,7 +254,7 @@ final class CallSender {
     private boolean renewsLease(PendingCall call, long now) {
         return call.leaseHolder != 0
                 && !call.deferred
-                && now - call.receivedAt >= Leases.RENEW_EVERY_MILLIS
+                && now - call.receivedAt >= WaitLeases.RENEW_EVERY_MILLIS
                 && renewedLeases.add((long) call.leaseHolder << Integer.SIZE | call.group);
     }
 

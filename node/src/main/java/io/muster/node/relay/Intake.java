@@ -1,7 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.objects.Footprint;
+import io.muster.objects.values.Footprint;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;

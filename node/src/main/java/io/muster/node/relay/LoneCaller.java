@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 
 /**

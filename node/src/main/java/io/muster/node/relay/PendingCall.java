@@ -2,7 +2,8 @@ package io.muster.node.relay;
 
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.OpenCall;
-import io.muster.objects.Footprint;
+import io.muster.node.wire.EnvelopeWriter;
+import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A call that a relay has passed on and that has no answer yet. Instances are reused, to make no garbage. */
-final class PendingCall {
+public final class PendingCall {
     /** A call or chain below this size is small. */
     static final int SMALL_BYTES = 2 << 10;
 
@@ -34,14 +35,14 @@ final class PendingCall {
         COMBINED
     }
 
-    long tag;
+    public long tag;
 
     @Nullable
     Session session;
 
     long requestId;
     /** Holds the call, or those of its chain, up to {@link #end}. */
-    byte[] bytes = NO_BYTES;
+    public byte[] bytes = NO_BYTES;
 
     private int end;
 
@@ -88,10 +89,10 @@ final class PendingCall {
     /** Where in the bytes the call that is under way lies. */
     int offset;
 
-    int length;
+    public int length;
 
     /** Of that call's header. */
-    int headerLength;
+    public int headerLength;
 
     /** The replies to a chain's earlier calls, so that all go out in one write. */
     final ByteWriter heldReplies = new ByteWriter(0);

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.wire.Envelopes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;

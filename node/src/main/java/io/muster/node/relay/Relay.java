@@ -1,10 +1,11 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.node.tasks.DeskPort;
-import io.muster.node.tasks.TaskDesks;
+import io.muster.node.status.PathCounters;
+import io.muster.node.tasks.AttemptBatchers;
+import io.muster.node.tasks.BatcherPort;
+import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -22,7 +23,7 @@ public final class Relay {
     public static final long TICK_MILLIS = 20;
     public static final long RESTING_TICK_MILLIS = 150;
 
-    final Home home;
+    final RelayNode home;
     final int origin;
     final RandomGenerator random;
     final RelayBudget budget;
@@ -45,12 +46,12 @@ public final class Relay {
     private long lastAnsweredAt;
 
     public Relay(
-            Home home,
+            RelayNode home,
             int index,
             int[] groupIds,
             RelayBudget budget,
             HomeCombiner homeCombiner,
-            TaskDesks desks,
+            AttemptBatchers batchers,
             PathCounters counters,
             long staleStampMillis,
             RandomGenerator random,
@@ -66,7 +67,7 @@ public final class Relay {
         handedBack = new HandedBack(budget);
         sender = new CallSender(home, origin, groupIds, pending, budget, handedBack, counters, random);
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
-        tasks = new TaskPort(this, desks, thread);
+        tasks = new TaskPort(this, batchers, thread);
         runner = new CallRunner(this, new Admission(home, staleStampMillis));
         replies = new ReplyQueue(pending, runner::onReply);
     }
@@ -83,7 +84,7 @@ public final class Relay {
         return new Session(this, connection, _ -> role, role);
     }
 
-    public DeskPort taskPort() {
+    public BatcherPort taskPort() {
         return tasks;
     }
 
@@ -167,7 +168,7 @@ public final class Relay {
         sender.resendTo(group);
     }
 
-    /** Groups have split. Calls follow their objects, parked ones included (M3). */
+    /** Groups have split. Calls follow their objects, parked ones included. */
     public void useGroups(int[] ids) {
         sender.useGroups(ids);
     }

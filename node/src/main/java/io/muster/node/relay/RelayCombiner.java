@@ -1,11 +1,12 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathEvent;
-import io.muster.node.combine.CombinedView;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.objects.Partial;
+import io.muster.node.status.PathEvent;
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.Envelopes;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import java.util.ArrayDeque;

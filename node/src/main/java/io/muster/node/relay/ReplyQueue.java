@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;

@@ -321,7 +321,7 @@ public final class Session {
     }
 
     private void writeWelcome(ByteWriter out) {
-        Home home = relay.home;
+        RelayNode home = relay.home;
         RandomGenerator random = relay.random;
         out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         List<String> addresses = home.addresses();

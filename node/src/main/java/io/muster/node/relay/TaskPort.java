@@ -1,9 +1,9 @@
 package io.muster.node.relay;
 
 import io.muster.node.relay.PendingCalls.Share;
-import io.muster.node.tasks.DeskPort;
-import io.muster.node.tasks.TaskDesks;
-import io.muster.objects.Results;
+import io.muster.node.tasks.AttemptBatchers;
+import io.muster.node.tasks.BatcherPort;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -19,10 +19,10 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** A relay's part in tasks: it hands workers' calls to the node's desks, and makes the desks' own calls. */
-final class TaskPort implements DeskPort {
+/** A relay's part in tasks: it hands workers' calls to the node's batchers, and makes the batchers' own calls. */
+final class TaskPort implements BatcherPort {
     private final Relay relay;
-    private final TaskDesks desks;
+    private final AttemptBatchers batchers;
     private final Executor thread;
     private final Deque<Runnable> due = new ArrayDeque<>();
     private final Deque<Outcome> answers = new ArrayDeque<>();
@@ -38,18 +38,18 @@ final class TaskPort implements DeskPort {
     @SuppressWarnings("ArrayRecordComponent")
     private record Outcome(long tag, byte[] result) {}
 
-    TaskPort(Relay relay, TaskDesks desks, Executor thread) {
+    TaskPort(Relay relay, AttemptBatchers batchers, Executor thread) {
         this.relay = relay;
-        this.desks = desks;
+        this.batchers = batchers;
         this.thread = thread;
     }
 
-    /** Takes the call that the view is on, if it is for a desk. It then waits without its bytes. */
+    /** Takes the call that the view is on, if it is for a batcher. It then waits without its bytes. */
     boolean takes(PendingCall call, CallView view, Session session) {
-        if (session.role().isNode() || !TaskDesks.takes(view)) {
+        if (session.role().isNode() || !AttemptBatchers.takes(view)) {
             return false;
         }
-        desks.accept(view, this, call.tag, session::isClosed);
+        batchers.accept(view, this, call.tag, session::isClosed);
         call.slot = call.group = -1;
         call.receivedAt = relay.home.nowMillis();
         call.dropCurrent();
@@ -72,7 +72,7 @@ final class TaskPort implements DeskPort {
                 && result.length >= PendingCall.SMALL_BYTES
                 && result[1] == Values.LIST
                 && !Objects.requireNonNull(call.session).hasRoomFor(result.length);
-        relay.runner.onDeskAnswer(answer.tag, leftOut ? Results.NULL : result);
+        relay.runner.onBatcherAnswer(answer.tag, leftOut ? CommonResults.NULL : result);
     }
 
     private void runWhatIsDue() {
@@ -156,7 +156,7 @@ final class TaskPort implements DeskPort {
         return relay.random.nextLong();
     }
 
-    /** The connection of one of the desks' calls. */
+    /** The connection of one of the batchers' calls. */
     private final class Answer implements Connection {
         private final Runnable stuck;
         private final Consumer<byte[]> result;

@@ -1,8 +1,6 @@
 package io.muster.node.salvage;
 
-import io.muster.node.group.Recency;
-import io.muster.node.group.StoredReplicas;
-import io.muster.state.GroupState;
+import io.muster.state.api.GroupState;
 import java.util.List;
 
 /**

@@ -1,17 +1,17 @@
 package io.muster.node.salvage;
 
-import io.muster.node.relay.OwnCall;
-import io.muster.placement.SystemTypes;
+import io.muster.node.wire.SystemCall;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.Envelope;
-import io.muster.state.GroupState;
-import io.muster.state.Reconciliation;
-import io.muster.state.Replies;
-import io.muster.state.Room;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.state.records.Envelope;
+import io.muster.state.snapshot.Reconciliation;
 import java.util.List;
 import java.util.Objects;
 
@@ -27,7 +27,7 @@ final class NamespaceRegistry implements Replies {
     /** Returns the names given to namespaces that the directory had never heard of. */
     static List<String> reconcile(GroupState directory, Reconciliation found) {
         List<long[]> generations = List.of(found.usedGenerations(), found.retiredGenerations());
-        byte[] bytes = new OwnCall(
+        byte[] bytes = new SystemCall(
                         SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, SystemTypes.RECONCILE, generations, true)
                 .write(new ByteWriter())
                 .toArray();

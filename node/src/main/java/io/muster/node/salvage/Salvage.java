@@ -1,17 +1,17 @@
 package io.muster.node.salvage;
 
-import io.muster.node.Seat;
+import io.muster.node.identity.NodeIdentity;
 import io.muster.node.identity.OldCopies;
 import io.muster.node.identity.Upgrade;
-import io.muster.node.salvage.Findings.Range;
-import io.muster.node.salvage.Findings.Verdict;
-import io.muster.placement.ClusterMap;
+import io.muster.node.salvage.SalvageFindings.Range;
+import io.muster.node.salvage.SalvageFindings.Verdict;
+import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
-import io.muster.state.GroupState;
-import io.muster.state.Reconciliation;
-import io.muster.state.Slots;
-import io.muster.storage.Disk;
-import io.muster.storage.Remains;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Slots;
+import io.muster.state.snapshot.Reconciliation;
+import io.muster.storage.disk.Disk;
+import io.muster.storage.log.Remains;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,7 +62,7 @@ public final class Salvage {
                     ("no folder holds any data that can be read. " + String.join(" ", remarks)).strip());
         }
         map = folders.stream()
-                .map(folder -> folder.seat().map())
+                .map(folder -> folder.identity().map())
                 .max(Comparator.comparingLong(ClusterMap::version))
                 .orElseThrow();
     }
@@ -71,7 +71,7 @@ public final class Salvage {
         return map.clusterId();
     }
 
-    public Findings writeTo(Sink sink) throws IOException {
+    public SalvageFindings writeTo(Sink sink) throws IOException {
         List<Range> ranges = new ArrayList<>();
         List<String> renamed = List.of();
         NavigableSet<Integer> bounds = bounds();
@@ -91,28 +91,28 @@ public final class Salvage {
             sink.accept(state);
             ranges.add(judge(start, end, best));
         }
-        return new Findings(map, remarks, ranges, renamed);
+        return new SalvageFindings(map, remarks, ranges, renamed);
     }
 
     private void identify(String name, Disk disk) throws IOException {
         Remains remains = new Remains(disk);
-        Seat seat = Seat.in(remains.nodeRecords());
+        NodeIdentity identity = NodeIdentity.in(remains.nodeRecords());
         if (remains.isForeign()) {
             throw new SalvageFailure(name + " is not a node's data folder");
-        } else if (seat == null) {
+        } else if (identity == null) {
             remarks.add(name
                     + (remains.damage() == null
                             ? " is blank."
                             : " is left out: it no longer says which cluster it is from."));
             return;
         }
-        SurveyedFolder folder = new SurveyedFolder(name, remains, seat);
+        SurveyedFolder folder = new SurveyedFolder(name, remains, identity);
         folders.add(folder);
-        String first = folders.getFirst().seat().map().clusterId();
-        if (!first.equals(seat.map().clusterId())) {
+        String first = folders.getFirst().identity().map().clusterId();
+        if (!first.equals(identity.map().clusterId())) {
             throw new SalvageFailure("the folders are of different clusters: "
                     + folders.getFirst().name() + " is of " + first + ", and " + name + " of "
-                    + seat.map().clusterId());
+                    + identity.map().clusterId());
         }
     }
 
@@ -120,7 +120,7 @@ public final class Salvage {
     private void refuseTwoUpgrades() {
         for (SurveyedFolder earlier : folders) {
             for (SurveyedFolder later : folders) {
-                if (Upgrade.wasGivenUp(earlier.records(), later.seat().node(), later.records())) {
+                if (Upgrade.wasGivenUp(earlier.records(), later.identity().node(), later.records())) {
                     throw new SalvageFailure(earlier.name()
                             + " is from an upgrade after which version 0.1.0 went on with " + later.name()
                             + ", so they hold different histories. Leave out the folders of the one that you gave up");
@@ -134,8 +134,8 @@ public final class Salvage {
             folders.stream()
                     .filter(witness -> OldCopies.isExposedBy(
                             witness.records(),
-                            witness.seat().map(),
-                            folder.seat().node(),
+                            witness.identity().map(),
+                            folder.identity().node(),
                             folder.records()))
                     .findFirst()
                     .ifPresent(witness -> {
@@ -184,7 +184,7 @@ public final class Salvage {
     /** Of several folders of one node, any that is not known to be old may be the one that it last ran on. */
     private boolean hasAllOf(int node, int group) {
         List<SurveyedFolder> own = folders.stream()
-                .filter(folder -> folder.seat().node() == node && !oldCopies.contains(folder))
+                .filter(folder -> folder.identity().node() == node && !oldCopies.contains(folder))
                 .toList();
         return !own.isEmpty() && own.stream().allMatch(folder -> folder.hasAllOf(group));
     }

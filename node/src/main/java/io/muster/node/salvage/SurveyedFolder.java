@@ -1,10 +1,9 @@
 package io.muster.node.salvage;
 
-import io.muster.node.Seat;
-import io.muster.node.group.StoredReplicas;
-import io.muster.state.GroupState;
-import io.muster.storage.FrozenStore;
-import io.muster.storage.Remains;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.state.api.GroupState;
+import io.muster.storage.log.FrozenStore;
+import io.muster.storage.log.Remains;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,16 +16,16 @@ import java.util.function.Consumer;
 final class SurveyedFolder {
     private final String name;
     private final Remains remains;
-    private final Seat seat;
+    private final NodeIdentity identity;
     private final Map<Integer, byte[]> records;
     private final List<Copy> copies = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
     private final Set<Integer> soundGroups = new HashSet<>();
 
-    SurveyedFolder(String name, Remains remains, Seat seat) throws IOException {
+    SurveyedFolder(String name, Remains remains, NodeIdentity identity) throws IOException {
         this.name = name;
         this.remains = remains;
-        this.seat = seat;
+        this.identity = identity;
         records = remains.latestWholeState().load().records();
     }
 
@@ -34,8 +33,8 @@ final class SurveyedFolder {
         return name;
     }
 
-    Seat seat() {
-        return seat;
+    NodeIdentity identity() {
+        return identity;
     }
 
     Map<Integer, byte[]> records() {
@@ -56,7 +55,7 @@ final class SurveyedFolder {
     }
 
     void survey(GroupState.Factory states, Consumer<GroupState> onState) throws IOException {
-        StoredReplicas latest = new StoredReplicas(seat, remains.latestWholeState(), states);
+        StoredReplicas latest = new StoredReplicas(identity, remains.latestWholeState(), states);
         List<String> failures = findCopies(latest, onState);
         String logDamage = remains.damage();
         if (logDamage != null) {
@@ -67,7 +66,7 @@ final class SurveyedFolder {
         }
         if (!damage.isEmpty() || remains.hasFilesSetAside()) {
             for (FrozenStore fragment : remains.fragments()) {
-                findCopies(new StoredReplicas(seat, fragment, states), onState);
+                findCopies(new StoredReplicas(identity, fragment, states), onState);
             }
         }
     }

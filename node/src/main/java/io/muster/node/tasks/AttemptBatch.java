@@ -2,8 +2,8 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
-import io.muster.node.tasks.Desk.Ending;
-import io.muster.objects.Results;
+import io.muster.node.tasks.AttemptBatcher.Ending;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -12,8 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Attempts at different tasks that count together or not at all, on their way from a desk to their objects. While it is
- * open, its desk's lock guards it. From then on it belongs to the thread that sends it.
+ * Attempts at different tasks that count together or not at all, on their way from a batcher to their objects. While it is
+ * open, its batcher's lock guards it. From then on it belongs to the thread that sends it.
  */
 final class AttemptBatch {
     final List<WorkerCall> members = new ArrayList<>();
@@ -27,17 +27,17 @@ final class AttemptBatch {
 
     boolean sealed;
 
-    /** Whether a member got its task through another node, so that the desk cannot count how many more will come. */
+    /** Whether a member got its task through another node, so that the batcher cannot count how many more will come. */
     boolean hasStrangers;
 
     /** Whether a member could be doing another task. */
     boolean hurried;
 
     private final IntSet tasks = new IntOpenHashSet();
-    private final Desk desk;
+    private final AttemptBatcher batcher;
 
-    AttemptBatch(Desk desk, Piles piles, long now) {
-        this.desk = desk;
+    AttemptBatch(AttemptBatcher batcher, Piles piles, long now) {
+        this.batcher = batcher;
         this.piles = piles;
         openedAt = now;
     }
@@ -50,31 +50,31 @@ final class AttemptBatch {
         return tasks.add(member.task);
     }
 
-    void send(DeskPort port) {
+    void send(BatcherPort port) {
         long id = newId(port);
-        piles.stage(port, desk.set, id, 0, members.getFirst().worker, this::moveOn, staged -> {
+        piles.stage(port, batcher.set, id, 0, members.getFirst().worker, this::moveOn, staged -> {
             byte[] failure = staged.failure();
             if (failure == null) {
                 commit(port, id, staged.receipts(), WorkerCall.SEND_AGAIN);
             } else {
                 // Only this node knows of the batch, so nobody will ask for its commit.
-                new StagedBatch(port, desk.set, id, staged.receipts(), () -> {}).discard();
+                new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
                 fail(port, failure);
             }
         });
     }
 
-    static long newId(DeskPort port) {
+    static long newId(BatcherPort port) {
         return Math.max(1, port.random() & Long.MAX_VALUE);
     }
 
     /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
-    void commit(DeskPort port, long id, long[] receipts, byte[] again) {
+    void commit(BatcherPort port, long id, long[] receipts, byte[] again) {
         long[] numbers =
                 members.stream().mapToLong(member -> member.task).distinct().toArray();
-        StagedBatch staged = new StagedBatch(port, desk.set, id, receipts, this::moveOn);
-        var decide = desk.set.operation("decide", desk.count, id, numbers, receipts, desk.id);
-        port.callOnce(desk.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
+        StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
+        var decide = batcher.set.operation("decide", batcher.count, id, numbers, receipts, batcher.id);
+        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
             if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof List<?> decision)) {
                 if (result[0] == Status.ABORTED.code() || result[0] == Status.DELETED.code()) {
                     staged.discard();
@@ -82,7 +82,7 @@ final class AttemptBatch {
                 fail(port, result);
                 return;
             }
-            desk.noteUnclaimed((Long) decision.get(1));
+            batcher.noteUnclaimed((Long) decision.get(1));
             if (!(Boolean) decision.get(0)) {
                 staged.discard();
                 refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
@@ -94,19 +94,19 @@ final class AttemptBatch {
         });
     }
 
-    private void applied(DeskPort port, byte[] result) {
+    private void applied(BatcherPort port, byte[] result) {
         if (SetAddress.isOk(result)) {
-            end(port, members, Arrays.equals(result, Results.of(true)) ? Ending.ALL_DONE : Ending.WON);
+            end(port, members, Arrays.equals(result, CommonResults.of(true)) ? Ending.ALL_DONE : Ending.WON);
         } else {
             fail(port, result);
         }
     }
 
     /** The others' writes are in totals with the losers', so they must come again. */
-    private void refused(DeskPort port, IntSet lost, IntSet barred, byte[] again) {
+    private void refused(BatcherPort port, IntSet lost, IntSet barred, byte[] again) {
         List<WorkerCall> others =
                 members.stream().filter(member -> !lost.contains(member.task)).toList();
-        others.forEach(member -> desk.expectAgain(member, barred.contains(member.task)));
+        others.forEach(member -> batcher.expectAgain(member, barred.contains(member.task)));
         WorkerCall.answer(others, again);
         end(port, members.stream().filter(member -> lost.contains(member.task)).toList(), Ending.BEATEN);
     }
@@ -115,14 +115,14 @@ final class AttemptBatch {
         return IntOpenHashSet.toSet(Arrays.stream((long[]) tasks).mapToInt(task -> (int) task));
     }
 
-    private void fail(DeskPort port, byte[] result) {
+    private void fail(BatcherPort port, byte[] result) {
         WorkerCall.fail(members, result);
         end(port, List.of(), Ending.BEATEN);
     }
 
-    private void end(DeskPort port, List<WorkerCall> done, Ending ending) {
+    private void end(BatcherPort port, List<WorkerCall> done, Ending ending) {
         piles.release();
-        desk.onEnded(port, done, ending);
+        batcher.onEnded(port, done, ending);
     }
 
     private void moveOn() {

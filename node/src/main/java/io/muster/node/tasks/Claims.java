@@ -18,8 +18,8 @@ import java.util.Objects;
 import java.util.SequencedSet;
 
 /**
- * Claims tasks for a desk's workers, many in one call, and keeps those that get none waiting behind one call. So the set
- * hears from nodes, and not from workers. The desk's lock guards it.
+ * Claims tasks for a batcher's workers, many in one call, and keeps those that get none waiting behind one call. So the set
+ * hears from nodes, and not from workers. The batcher's lock guards it.
  */
 final class Claims {
     static final byte[] NO_TASKS = Values.result(new long[0]);
@@ -29,14 +29,14 @@ final class Claims {
     private static final int MOST_TASKS_PER_CALL = 16_384;
     private static final int MOST_CALLS_UNDER_WAY = 2;
 
-    /** So that the set's count of idle workers stays fresh, and a desk whose workers have gone stops watching. */
+    /** So that the set's count of idle workers stays fresh, and a batcher whose workers have gone stops watching. */
     private static final long WATCH_MILLIS = 1000;
 
     /** The most that a relay leaves between two looks at a wait limit. */
     private static final long LIMIT_CHECK_NANOS = 20_000_000;
 
-    private final Desk desk;
-    private final TaskDesks node;
+    private final AttemptBatcher batcher;
+    private final AttemptBatchers node;
     private final Deque<WorkerCall> queued = new ArrayDeque<>();
     private final SequencedSet<WorkerCall> idle = new LinkedHashSet<>();
 
@@ -53,8 +53,8 @@ final class Claims {
     private long earliestDeadline = WorkerCall.NO_DEADLINE;
     private boolean checkingLimits;
 
-    Claims(Desk desk, TaskDesks node) {
-        this.desk = desk;
+    Claims(AttemptBatcher batcher, AttemptBatchers node) {
+        this.batcher = batcher;
         this.node = node;
     }
 
@@ -88,7 +88,7 @@ final class Claims {
     }
 
     /** A first claim brings the worker's terms, and an earlier copy may have been granted, so those always go to the set. */
-    void add(DeskPort port, WorkerCall caller) {
+    void add(BatcherPort port, WorkerCall caller) {
         if (exhausted && caller.task != WorkerCall.NO_TASK && !caller.isRetry) {
             park(port, caller);
         } else {
@@ -98,24 +98,24 @@ final class Claims {
     }
 
     /** All tasks are done, which the idle workers and these are told. */
-    void end(DeskPort port, List<WorkerCall> others) {
+    void end(BatcherPort port, List<WorkerCall> others) {
         idle.addAll(others);
-        FinalRead.answerDone(port, desk.set.namespace(), idle);
+        FinalRead.answerDone(port, batcher.set.namespace(), idle);
         idle.clear();
         working.clear();
     }
 
-    private void sendSoon(DeskPort port) {
+    private void sendSoon(BatcherPort port) {
         if (!sendDue) {
             sendDue = true;
             port.atEndOfTurn(() -> locked(() -> send(port)));
         }
     }
 
-    private void send(DeskPort port) {
+    private void send(BatcherPort port) {
         sendDue = false;
         while (!queued.isEmpty() && callsUnderWay < MOST_CALLS_UNDER_WAY) {
-            ByteWriter grant = desk.set.operation("grant", desk.count);
+            ByteWriter grant = batcher.set.operation("grant", batcher.count);
             List<WorkerCall> callers = new ArrayList<>();
             for (int tasks = 0;
                     !queued.isEmpty() && grant.size() < MOST_BYTES_PER_CALL && tasks < MOST_TASKS_PER_CALL; ) {
@@ -127,7 +127,7 @@ final class Claims {
             callsUnderWay++;
             Runnable stuck = () -> locked(() -> List.of(callers, queued).forEach(WorkerCall::moveOn));
             port.callOnce(
-                    desk.set.namespace(),
+                    batcher.set.namespace(),
                     NO_WAIT_LIMIT,
                     grant,
                     stuck,
@@ -136,15 +136,15 @@ final class Claims {
         if (!watching && !idle.isEmpty()) {
             watching = true;
             port.callOnce(
-                    desk.set.namespace(),
+                    batcher.set.namespace(),
                     WATCH_MILLIS,
-                    desk.set.operation("watch", desk.count, idle.size()),
+                    batcher.set.operation("watch", batcher.count, idle.size()),
                     () -> locked(() -> WorkerCall.moveOn(idle)),
                     result -> locked(() -> onNews(port, result)));
         }
     }
 
-    private void onGrants(DeskPort port, List<WorkerCall> callers, byte[] result) {
+    private void onGrants(BatcherPort port, List<WorkerCall> callers, byte[] result) {
         callsUnderWay--;
         if (!SetAddress.isOk(result)) {
             WorkerCall.fail(callers, result);
@@ -154,10 +154,10 @@ final class Claims {
             end(port, callers);
         }
         sendSoon(port);
-        desk.sealThoseDue(port, false);
+        batcher.sealThoseDue(port, false);
     }
 
-    private void handOut(DeskPort port, List<WorkerCall> callers, long[] grants) {
+    private void handOut(BatcherPort port, List<WorkerCall> callers, long[] grants) {
         List<WorkerCall> served = new ArrayList<>();
         IdentityHashMap<WorkerCall, byte[]> results = new IdentityHashMap<>(callers.size());
         int at = 1;
@@ -176,7 +176,7 @@ final class Claims {
         WorkerCall.answer(served, caller -> Objects.requireNonNull(results.get(caller)));
     }
 
-    private void onNews(DeskPort port, byte[] result) {
+    private void onNews(BatcherPort port, byte[] result) {
         watching = false;
         idle.removeIf(caller -> caller.gone.getAsBoolean());
         if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long wanted) {
@@ -194,7 +194,7 @@ final class Claims {
         sendSoon(port);
     }
 
-    private void park(DeskPort port, WorkerCall caller) {
+    private void park(BatcherPort port, WorkerCall caller) {
         idle.add(caller);
         earliestDeadline = Math.min(earliestDeadline, caller.deadline);
         if (caller.deadline != WorkerCall.NO_DEADLINE && !checkingLimits) {
@@ -205,7 +205,7 @@ final class Claims {
 
     /** A finish has happened, so it is not told that it did not. */
     private long checkLimits() {
-        synchronized (desk) {
+        synchronized (batcher) {
             long now = node.nanos();
             if (now >= earliestDeadline) {
                 List<WorkerCall> over =
@@ -224,7 +224,7 @@ final class Claims {
     }
 
     private void locked(Runnable action) {
-        synchronized (desk) {
+        synchronized (batcher) {
             action.run();
         }
     }

@@ -1,6 +1,6 @@
 package io.muster.node.tasks;
 
-import io.muster.objects.Results;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
@@ -19,14 +19,14 @@ import java.util.Map;
  */
 record FinalRead(String map, String key) {
     /** Tells workers that all tasks are done. The read begins only now, so it sees every task's writes. */
-    static void answerDone(DeskPort port, long namespace, Collection<WorkerCall> workers) {
+    static void answerDone(BatcherPort port, long namespace, Collection<WorkerCall> workers) {
         List<WorkerCall> plain = new ArrayList<>();
         Map<FinalRead, List<WorkerCall>> readers = new LinkedHashMap<>();
         for (WorkerCall worker : workers) {
             FinalRead read = worker.finalRead;
             (read == null ? plain : readers.computeIfAbsent(read, _ -> new ArrayList<>())).add(worker);
         }
-        WorkerCall.answer(plain, Results.NULL);
+        WorkerCall.answer(plain, CommonResults.NULL);
         readers.forEach((read, same) -> port.call(
                 read.callIn(namespace),
                 () -> WorkerCall.moveOn(same),
@@ -43,7 +43,7 @@ record FinalRead(String map, String key) {
     /** Bulk is left to ordinary reads, which are paced. */
     private static byte[] inList(byte[] result) {
         if (!SetAddress.isOk(result) || result.length >= Frames.BULK_BYTES) {
-            return Results.NULL;
+            return CommonResults.NULL;
         }
         ByteWriter list = new ByteWriter(2 + result.length).u8(Status.OK.code()).u8(Values.LIST);
         return list.varint(1).raw(result, 1, result.length - 1).toArray();

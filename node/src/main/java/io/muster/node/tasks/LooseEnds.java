@@ -3,7 +3,7 @@ package io.muster.node.tasks;
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
 import io.muster.protocol.Status;
-import io.muster.state.LooseEnd;
+import io.muster.state.api.LooseEnd;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,8 +21,8 @@ public final class LooseEnds {
     private static final long SEARCH_EVERY_MILLIS = 250;
     private static final int MOST_UNDER_WAY = 256;
 
-    private final TaskDesks desks;
-    private final DeskPort port;
+    private final AttemptBatchers batchers;
+    private final BatcherPort port;
     private final Supplier<List<LooseEnd>> search;
     private final Set<Job> underWay = new HashSet<>();
     private long nextSearchAt;
@@ -33,8 +33,8 @@ public final class LooseEnds {
         }
     }
 
-    public LooseEnds(TaskDesks desks, DeskPort port, Supplier<List<LooseEnd>> search) {
-        this.desks = desks;
+    public LooseEnds(AttemptBatchers batchers, BatcherPort port, Supplier<List<LooseEnd>> search) {
+        this.batchers = batchers;
         this.port = port;
         this.search = search;
     }
@@ -44,7 +44,7 @@ public final class LooseEnds {
             return;
         }
         nextSearchAt = now + SEARCH_EVERY_MILLIS;
-        desks.dropUnused();
+        batchers.dropUnused();
         Map<Job, List<LooseEnd>> jobs =
                 search.get().stream().collect(Collectors.groupingBy(Job::of, LinkedHashMap::new, Collectors.toList()));
         jobs.forEach((job, ends) -> {

@@ -1,8 +1,8 @@
 package io.muster.node.tasks;
 
-import io.muster.objects.Partial;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
-import io.muster.state.Staging;
+import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.muster.node.tasks;
 
 import io.muster.protocol.ByteWriter;
-import io.muster.state.Staging;
+import io.muster.state.apply.Staging;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,13 @@ final class Piles {
 
     /** Stages every piece at once. Nothing more may be added. */
     void stage(
-            DeskPort port, SetAddress set, long batch, int part, long worker, Runnable stuck, Consumer<Staged> then) {
+            BatcherPort port,
+            SetAddress set,
+            long batch,
+            int part,
+            long worker,
+            Runnable stuck,
+            Consumer<Staged> then) {
         Receipts receipts = new Receipts(then);
         Map<Place, Pile> inOrder = new TreeMap<>(piles);
         piles.clear();

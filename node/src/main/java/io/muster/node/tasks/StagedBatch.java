@@ -4,7 +4,7 @@ import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
-import io.muster.state.Staging;
+import io.muster.state.apply.Staging;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,13 +15,13 @@ import java.util.function.Function;
  * has been applied, or can no longer matter. It runs on its port's thread.
  */
 final class StagedBatch {
-    private final DeskPort port;
+    private final BatcherPort port;
     private final SetAddress set;
     private final long batch;
     private final List<StagedPiece> receipts;
     private final Runnable stuck;
 
-    StagedBatch(DeskPort port, SetAddress set, long batch, long[] receipts, Runnable stuck) {
+    StagedBatch(BatcherPort port, SetAddress set, long batch, long[] receipts, Runnable stuck) {
         this.port = port;
         this.set = set;
         this.batch = batch;

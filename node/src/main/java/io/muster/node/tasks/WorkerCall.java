@@ -13,13 +13,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A worker's call that waits at a desk. */
+/** A worker's call that waits at a batcher. */
 final class WorkerCall {
     static final long NO_DEADLINE = Long.MAX_VALUE;
     static final int NO_TASK = -1;
     static final byte[] SEND_AGAIN = Status.LATER.result("the node has not kept the call's arguments");
 
-    final DeskPort port;
+    final BatcherPort port;
     final long tag;
     final long worker;
     final boolean isRetry;
@@ -44,10 +44,10 @@ final class WorkerCall {
     /** False once it has done all the tasks that it asked for. */
     boolean hasMoreToDo = true;
 
-    /** What it is told. It is set by whoever takes the caller from its desk. */
+    /** What it is told. It is set by whoever takes the caller from its batcher. */
     private byte[] result = SEND_AGAIN;
 
-    WorkerCall(DeskPort port, long tag, long worker, boolean isRetry, long deadline, BooleanSupplier gone) {
+    WorkerCall(BatcherPort port, long tag, long worker, boolean isRetry, long deadline, BooleanSupplier gone) {
         this.port = port;
         this.tag = tag;
         this.worker = worker;
@@ -83,8 +83,8 @@ final class WorkerCall {
         onTheirThreads(callers, (port, caller) -> port.moveOn(caller.tag));
     }
 
-    private static void onTheirThreads(Collection<WorkerCall> callers, BiConsumer<DeskPort, WorkerCall> action) {
-        Map<DeskPort, List<WorkerCall>> byPort = new LinkedHashMap<>();
+    private static void onTheirThreads(Collection<WorkerCall> callers, BiConsumer<BatcherPort, WorkerCall> action) {
+        Map<BatcherPort, List<WorkerCall>> byPort = new LinkedHashMap<>();
         callers.forEach(caller ->
                 byPort.computeIfAbsent(caller.port, _ -> new ArrayList<>()).add(caller));
         byPort.forEach((port, own) -> port.execute(() -> own.forEach(caller -> action.accept(port, caller))));

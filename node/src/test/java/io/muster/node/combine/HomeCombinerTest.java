@@ -2,9 +2,10 @@ package io.muster.node.combine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.relay.EnvelopeWriter;
-import io.muster.node.relay.Envelopes;
-import io.muster.objects.Partial;
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.EnvelopeWriter;
+import io.muster.node.wire.Envelopes;
+import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;

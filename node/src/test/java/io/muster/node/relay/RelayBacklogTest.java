@@ -17,7 +17,7 @@ class RelayBacklogTest implements Connection {
     private int unanswered;
 
     @Test
-    void o1_repliesKeepPaceWithTheCallsThatAreRead() {
+    void repliesKeepPaceWithTheCallsThatAreRead() {
         int callsPerTurn = 500;
         for (int turn = 0; turn < 50; turn++) {
             answerAll();
@@ -28,7 +28,7 @@ class RelayBacklogTest implements Connection {
     }
 
     @Test
-    void o1_aLargeBacklogIsAnsweredInFewTurnsButNotInOne() {
+    void aLargeBacklogIsAnsweredInFewTurnsButNotInOne() {
         call(BACKLOG);
         relay.turn();
         answerAll();
@@ -41,7 +41,7 @@ class RelayBacklogTest implements Connection {
     }
 
     @Test
-    void o1_aLargeBacklogIsScannedMoreRarely() {
+    void aLargeBacklogIsScannedMoreRarely() {
         call(100);
         home.now += 200; // The calls are slow, so every scan asks for their routes.
         int scansOfFew = scansIn(400);

@@ -1,14 +1,17 @@
 package io.muster.node.relay;
 
-import io.muster.node.PathCounters;
 import io.muster.node.combine.HomeCombiner;
-import io.muster.node.tasks.TaskDesks;
+import io.muster.node.status.PathCounters;
+import io.muster.node.tasks.AttemptBatchers;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.node.wire.ReplyBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A node for one relay, whose clock the test moves and whose calls the test answers. */
-final class ScriptedHome implements Home {
+final class ScriptedHome implements RelayNode {
     final Relay relay;
 
     /** The tags of the calls that have been passed on, to a group or to the node itself. */
@@ -25,7 +28,7 @@ final class ScriptedHome implements Home {
                 new int[] {0},
                 new RelayBudget(budgetBytes),
                 new HomeCombiner(() -> 0, 0),
-                new TaskDesks(() -> 0, 0),
+                new AttemptBatchers(() -> 0, 0),
                 new PathCounters(),
                 1000,
                 new SplittableRandom(1),

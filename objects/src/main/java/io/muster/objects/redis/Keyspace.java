@@ -2,7 +2,7 @@ package io.muster.objects.redis;
 
 import org.jspecify.annotations.Nullable;
 
-/** The objects of one slot, which nothing else touches while a {@link Script} runs. */
+/** The objects of one slot, which nothing else touches while a {@link RedisScript} runs. */
 public interface Keyspace {
     /** The name of the object's type, or null if there is no such object. */
     @Nullable
@@ -10,7 +10,7 @@ public interface Keyspace {
 
     /**
      * Calls a method that never waits, and returns its value as {@link Encoded#readRest} gives it, or throws {@link
-     * io.muster.objects.Refusal}.
+     * io.muster.objects.values.Refusal}.
      */
     @Nullable
     Object call(String type, byte[] key, String method, @Nullable Object... arguments);

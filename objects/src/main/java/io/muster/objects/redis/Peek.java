@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a {@link Script} that only reads, when it is called by this method and outside the log.
+ * The result of a {@link RedisScript} that only reads, when it is called by this method and outside the log.
  *
  * @param version is the same in two peeks only if the script's keys did not change in between
  */

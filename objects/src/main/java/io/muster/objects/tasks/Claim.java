@@ -1,6 +1,6 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Arguments;
+import io.muster.objects.core.Arguments;
 import io.muster.protocol.TaskCalls;
 import org.jspecify.annotations.Nullable;
 

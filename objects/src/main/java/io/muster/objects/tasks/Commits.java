@@ -1,6 +1,6 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Records;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.PackedLongs;
 import java.util.LinkedHashMap;
@@ -96,7 +96,7 @@ final class Commits {
         pending.replaceAll((id, batch) -> new Pending(id, batch.tasks, batch.committedAt + millis, batch.receipts));
     }
 
-    void save(Records records) {
+    void save(RecordRuns records) {
         List<Pending> batches = List.copyOf(pending.values());
         records.add(PENDING, batches.size(), (out, i) -> {
             Pending batch = batches.get(i);

@@ -1,13 +1,13 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Arguments;
-import io.muster.objects.Invocation;
-import io.muster.objects.Results;
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.PackedLongs;
 import java.util.List;
 
-/** Reads a set from an image or a log of format 2, as far as is needed to know which of its tasks are done. */
+/** Reads a set from a snapshot or a log of format 2, as far as is needed to know which of its tasks are done. */
 final class Format2Set {
     static final int PROGRESS = 1;
 
@@ -36,7 +36,7 @@ final class Format2Set {
                 set.done++;
             }
         }
-        call.complete(Results.NULL);
+        call.complete(CommonResults.NULL);
     }
 
     static boolean hasTag(int tag) {

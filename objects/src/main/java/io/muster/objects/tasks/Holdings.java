@@ -1,6 +1,6 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Records;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -105,7 +105,7 @@ final class Holdings {
         }
     }
 
-    void save(Records records, int taskTag, int leaseTag) {
+    void save(RecordRuns records, int taskTag, int leaseTag) {
         records.addNow(taskTag, tasks.values(), OpenTask::write).addNow(leaseTag, leases.values(), Lease::write);
     }
 

@@ -1,9 +1,9 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Arguments;
-import io.muster.objects.Invocation;
-import io.muster.objects.Refusal;
-import io.muster.objects.Results;
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ record NodeCalls(SetState set) {
         call.reserve(live == null ? 0 : live.bytesFor(claims));
         set.join(wanted, live, call.now());
         if (live == null || set.isDone()) {
-            call.complete(Results.NULL);
+            call.complete(CommonResults.NULL);
             return;
         }
         long[] grants = new long[1 + claims.size()];
@@ -146,7 +146,7 @@ record NodeCalls(SetState set) {
         } else if (tasks > 0) {
             set.abort(error, call);
         }
-        call.complete(Results.of(set.isDone()));
+        call.complete(CommonResults.of(set.isDone()));
     }
 
     /** A worker that still renews its lease may be sending the rest of a large attempt. */

@@ -1,6 +1,6 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Records;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.PackedLongs;
 import java.util.Arrays;
@@ -26,7 +26,7 @@ final class RightsOfWay {
     @SuppressWarnings("ArrayRecordComponent")
     private record Right(long desk, long until, long[] tasks) {}
 
-    /** Those of a desk's tasks that are kept for other desks. */
+    /** Those of a batcher's tasks that are kept for other batchers. */
     long[] barring(long desk, long[] tasks, long now) {
         List<Right> others = byDesk.values().stream()
                 .filter(right -> right.desk != desk && right.until > now)
@@ -56,7 +56,7 @@ final class RightsOfWay {
         byDesk.clear();
     }
 
-    void save(Records records) {
+    void save(RecordRuns records) {
         records.addNow(
                 TAG,
                 byDesk.values(),

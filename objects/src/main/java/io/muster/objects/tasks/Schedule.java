@@ -1,6 +1,6 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Records;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
@@ -295,7 +295,7 @@ final class Schedule {
         unclaimed.shiftTimes(millis);
     }
 
-    void save(Records records) {
+    void save(RecordRuns records) {
         ByteWriter progress =
                 new ByteWriter().bool(duplicates).varint(maxAttempts).varint(reviewAt);
         pace.write(progress);
@@ -319,7 +319,7 @@ final class Schedule {
             case TASK -> holdings.open(OpenTask.read(in));
             case LEASE -> holdings.restoreLease(in);
             case OFFERED -> offered.add(in.natural());
-            default -> throw Records.unknown(tag);
+            default -> throw RecordRuns.unknown(tag);
         }
     }
 

@@ -2,11 +2,11 @@ package io.muster.objects.tasks;
 
 import static io.muster.objects.tasks.Schedule.NEVER;
 
-import io.muster.objects.Arguments;
-import io.muster.objects.Context;
-import io.muster.objects.Records;
-import io.muster.objects.Refusal;
-import io.muster.objects.Waiters;
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.Waiters;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
@@ -155,10 +155,11 @@ final class SetState {
         }
     }
 
-    Records save() {
+    RecordRuns save() {
         ByteWriter progress = new ByteWriter().signed(count).varint(done).bool(joined);
         progress.signed(joinedAt).text(abortMessage == null ? "" : abortMessage);
-        Records records = new Records().add(PROGRESS, progress.bool(deleted)).add(OBSERVER, observers.toArray());
+        RecordRuns records =
+                new RecordRuns().add(PROGRESS, progress.bool(deleted)).add(OBSERVER, observers.toArray());
         commits.save(
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
@@ -170,7 +171,7 @@ final class SetState {
     }
 
     void restore(ByteReader part) {
-        Records.read(part, tag -> {
+        RecordRuns.read(part, tag -> {
             switch (tag) {
                 case PROGRESS -> restoreProgress(part);
                 case OBSERVER -> observers.add(part.varint());

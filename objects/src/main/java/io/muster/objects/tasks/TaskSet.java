@@ -1,18 +1,18 @@
 package io.muster.objects.tasks;
 
-import static io.muster.objects.ObjectType.Effect.GROWS;
-import static io.muster.objects.ObjectType.Effect.READS;
-import static io.muster.objects.ObjectType.Effect.SHRINKS;
-import static io.muster.objects.ObjectType.Effect.UPDATES;
+import static io.muster.objects.core.ObjectType.Effect.GROWS;
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 import static java.util.Map.entry;
 
-import io.muster.objects.Arguments;
-import io.muster.objects.Context;
-import io.muster.objects.DeclaredType;
-import io.muster.objects.Invocation;
-import io.muster.objects.LiveObject;
-import io.muster.objects.ObjectType;
-import io.muster.objects.Results;
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.TaskCalls;
 import io.muster.protocol.Values;
@@ -72,7 +72,7 @@ public final class TaskSet implements LiveObject {
         change(arguments, call);
         if (set.done == set.count && set.schedule != null) {
             call.roundEnded(call.now() - set.joinedAt);
-            set.end(Results.NULL, call);
+            set.end(CommonResults.NULL, call);
         }
         set.setTimer(call);
     }
@@ -82,7 +82,7 @@ public final class TaskSet implements LiveObject {
             case "grant" -> new NodeCalls(set).grant(arguments, call);
             case "decide" -> new NodeCalls(set).decide(arguments, call);
             case "applied" -> new NodeCalls(set).applied(arguments, call);
-            case "settle" -> call.complete(Results.of(new NodeCalls(set).settle(arguments)));
+            case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments)));
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
             case "abort" -> {
@@ -114,7 +114,7 @@ public final class TaskSet implements LiveObject {
         set.requireLive(wanted);
         set.count = wanted;
         if (set.isDone()) {
-            call.complete(Results.NULL);
+            call.complete(CommonResults.NULL);
         } else if (idle == 0) {
             set.observers.add(call.park());
         } else {
@@ -141,7 +141,7 @@ public final class TaskSet implements LiveObject {
         } else if (set.schedule != null) {
             set.schedule.release(worker, call.now());
         }
-        call.complete(held == null ? Results.NULL : Results.of(renewed));
+        call.complete(held == null ? CommonResults.NULL : CommonResults.of(renewed));
     }
 
     @Override

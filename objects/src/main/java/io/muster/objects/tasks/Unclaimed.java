@@ -2,7 +2,7 @@ package io.muster.objects.tasks;
 
 import static io.muster.objects.tasks.Schedule.NEVER;
 
-import io.muster.objects.Records;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.HashSet;
@@ -107,7 +107,7 @@ final class Unclaimed {
         graceEndsAt = in.varint();
     }
 
-    void save(Records records, int takenTag, int spareTag) {
+    void save(RecordRuns records, int takenTag, int spareTag) {
         records.add(
                         takenTag,
                         takenAboveNext.stream().mapToLong(task -> task).sorted().toArray())

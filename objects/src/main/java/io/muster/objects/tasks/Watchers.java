@@ -1,7 +1,7 @@
 package io.muster.objects.tasks;
 
-import io.muster.objects.Context;
-import io.muster.objects.Records;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.RecordRuns;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
@@ -67,7 +67,7 @@ final class Watchers {
         nextCallAt = 0;
     }
 
-    void save(Records records) {
+    void save(RecordRuns records) {
         records.add(
                         PROGRESS,
                         new ByteWriter()

@@ -26,7 +26,7 @@ abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
         return type.isFloating() ? FloatingChunk.zeros(length) : new IntegerChunk(new long[length]);
     }
 
-    static Chunk decode(ElementType type, Elements elements, int from, int length) {
+    static Chunk decode(ElementType type, ElementRun elements, int from, int length) {
         return type.isFloating()
                 ? FloatingChunk.decode(elements, from, length)
                 : IntegerChunk.decode(elements, from, length);
@@ -52,10 +52,10 @@ abstract sealed class Chunk permits IntegerChunk, FloatingChunk {
     abstract Chunk copy();
 
     /** Sets one element of a chunk of zeros. */
-    abstract void set(int place, Elements elements, int i);
+    abstract void set(int place, ElementRun elements, int i);
 
     /** Adds to one element. */
-    abstract void add(int place, Elements elements, int i);
+    abstract void add(int place, ElementRun elements, int i);
 
     /** Merges a chunk of the same kind and length, whose contents may be destroyed. */
     abstract void merge(Merge merge, Chunk other, ElementType type);

@@ -64,7 +64,7 @@ final class FloatingChunk extends Chunk {
         return chunk;
     }
 
-    static FloatingChunk decode(Elements elements, int from, int length) {
+    static FloatingChunk decode(ElementRun elements, int from, int length) {
         FloatingChunk chunk = new FloatingChunk(length, DECODING.get().first);
         chunk.range = elements.rangeOf(from, length);
         chunk.mayHoldLarge = !ShortSum.isOrdinary(chunk.range.first());
@@ -209,13 +209,13 @@ final class FloatingChunk extends Chunk {
     }
 
     @Override
-    void set(int place, Elements elements, int i) {
+    void set(int place, ElementRun elements, int i) {
         first[place] = elements.doubleAt(i);
         mayHoldLarge |= !ShortSum.isOrdinary(first[place]);
     }
 
     @Override
-    void add(int place, Elements elements, int i) {
+    void add(int place, ElementRun elements, int i) {
         range = Range.UNKNOWN;
         double added = elements.doubleAt(i);
         double held = withoutExcess(place, first[place]);
@@ -230,7 +230,7 @@ final class FloatingChunk extends Chunk {
     }
 
     /** Adds to one element of a plain chunk, and rounds. */
-    void addRounding(int place, Elements elements, int i) {
+    void addRounding(int place, ElementRun elements, int i) {
         range = Range.UNKNOWN;
         first[place] += elements.doubleAt(i);
         mayHoldLarge |= isLarge(first[place]) || elements.holdsLarge(i, 1);

@@ -15,7 +15,7 @@ final class IntegerChunk extends Chunk {
         this.values = values;
     }
 
-    static IntegerChunk decode(Elements elements, int from, int length) {
+    static IntegerChunk decode(ElementRun elements, int from, int length) {
         return new IntegerChunk(
                 PackedLongs.unpack(elements.bytes(), elements.offsetOf(from), elements.width(), length));
     }
@@ -48,16 +48,16 @@ final class IntegerChunk extends Chunk {
     }
 
     @Override
-    void set(int place, Elements elements, int i) {
+    void set(int place, ElementRun elements, int i) {
         values[place] = elements.longAt(i);
     }
 
     @Override
-    void add(int place, Elements elements, int i) {
+    void add(int place, ElementRun elements, int i) {
         values[place] += elements.longAt(i);
     }
 
-    void addAll(Elements elements, int from) {
+    void addAll(ElementRun elements, int from) {
         PackedLongs.add(elements.bytes(), elements.offsetOf(from), elements.width(), values);
     }
 

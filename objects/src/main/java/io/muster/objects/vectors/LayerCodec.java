@@ -82,10 +82,10 @@ final class LayerCodec {
         return layer;
     }
 
-    /** Returns false only if none of the elements is large, as {@link Elements#holdsLarge} has it. */
+    /** Returns false only if none of the elements is large, as {@link ElementRun#holdsLarge} has it. */
     static boolean read(ByteReader in, double[] layer, int length) {
         int form = readForm(in);
-        Elements elements = Elements.read(in, WIDTH_BY_FORM[form], length);
+        ElementRun elements = ElementRun.read(in, WIDTH_BY_FORM[form], length);
         switch (form) {
             case ZEROS -> Arrays.fill(layer, 0, length, 0);
             case UPPER_HALVES -> OF_THREAD.get().readUpperHalves(elements, layer);
@@ -94,7 +94,7 @@ final class LayerCodec {
         boolean mayHoldLarge = form == UPPER_HALVES || (form != ZEROS && elements.holdsLarge(0, length));
         for (int left = in.upTo(length); left > 0; left--) {
             int place = readPlace(in, length);
-            Elements exception = Elements.read(in, Double.BYTES, 1);
+            ElementRun exception = ElementRun.read(in, Double.BYTES, 1);
             layer[place] = exception.doubleAt(0);
             mayHoldLarge |= exception.holdsLarge(0, 1);
         }
@@ -115,7 +115,7 @@ final class LayerCodec {
     }
 
     /** Copies floats or doubles into the start of a layer. */
-    static void widen(Elements elements, int from, double[] layer, int length) {
+    static void widen(ElementRun elements, int from, double[] layer, int length) {
         ByteBuffer source = LittleEndian.view(elements.bytes(), elements.offsetOf(from), elements.width() * length);
         if (elements.width() == Double.BYTES) {
             source.asDoubleBuffer().get(layer, 0, length);
@@ -202,16 +202,16 @@ final class LayerCodec {
         } else {
             target.asDoubleBuffer().put(layer);
         }
-        new Elements(bytes, at, width, layer.length).unifyNaNs();
+        new ElementRun(bytes, at, width, layer.length).unifyNaNs();
     }
 
     /** By way of bytes, since the compiler does not vectorise a loop that makes doubles of bits. */
-    private void readUpperHalves(Elements halves, double[] layer) {
+    private void readUpperHalves(ElementRun halves, double[] layer) {
         spread(halves.bytes(), halves.at(), bits, halves.count());
         LittleEndian.view(bytes, 0, Double.BYTES * halves.count())
                 .asLongBuffer()
                 .put(bits, 0, halves.count());
-        widen(new Elements(bytes, 0, Double.BYTES, halves.count()), 0, layer, halves.count());
+        widen(new ElementRun(bytes, 0, Double.BYTES, halves.count()), 0, layer, halves.count());
     }
 
     private static void spread(byte[] halves, int at, long[] bits, int length) {

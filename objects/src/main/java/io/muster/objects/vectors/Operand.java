@@ -1,7 +1,7 @@
 package io.muster.objects.vectors;
 
-import io.muster.objects.Refusal;
-import io.muster.objects.ValueKinds;
+import io.muster.objects.values.Refusal;
+import io.muster.objects.values.ValueKinds;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ElementType;
@@ -17,14 +17,14 @@ public final class Operand extends Term {
     private static final int NOT_YET = -1;
 
     /** The elements that are given. */
-    private final Elements values;
+    private final ElementRun values;
 
     /** Where they belong in the dense form; null unless it is sparse. */
-    private final @Nullable Elements indices;
+    private final @Nullable ElementRun indices;
 
     private long magnitude = NOT_YET;
 
-    private Operand(Layout layout, ByteReader in, int start, Elements values, @Nullable Elements indices) {
+    private Operand(Layout layout, ByteReader in, int start, ElementRun values, @Nullable ElementRun indices) {
         super(layout, in.array(), start, in.position());
         this.values = values;
         this.indices = indices;
@@ -39,11 +39,11 @@ public final class Operand extends Term {
         }
         Layout layout = Layout.read(in, tag);
         if (!Layout.isSparse(tag)) {
-            Elements values = tag == Values.LONG ? Elements.of(in.signed()) : Elements.read(in, layout);
+            ElementRun values = tag == Values.LONG ? ElementRun.of(in.signed()) : ElementRun.read(in, layout);
             return new Operand(layout, in, start, values, null);
         }
-        Elements indices = Elements.read(in, Layout.read(in, Values.LONGS));
-        Elements values = Elements.read(in, Layout.read(in, layout.tag()));
+        ElementRun indices = ElementRun.read(in, Layout.read(in, Values.LONGS));
+        ElementRun values = ElementRun.read(in, Layout.read(in, layout.tag()));
         checkIndices(indices, values.count(), layout.length());
         return new Operand(layout, in, start, values, indices);
     }
@@ -65,7 +65,7 @@ public final class Operand extends Term {
         int copy = out.size();
         out.raw(bytes, values.at(), count() * values.width());
         if (layout.type().isFloating()) {
-            new Elements(out.array(), copy, values.width(), count()).unifyNaNs();
+            new ElementRun(out.array(), copy, values.width(), count()).unifyNaNs();
         }
     }
 
@@ -78,7 +78,7 @@ public final class Operand extends Term {
         return values.count();
     }
 
-    Elements values() {
+    ElementRun values() {
         return values;
     }
 
@@ -135,7 +135,7 @@ public final class Operand extends Term {
         return chunk;
     }
 
-    private static void checkIndices(Elements indices, int valueCount, int length) {
+    private static void checkIndices(ElementRun indices, int valueCount, int length) {
         if (indices.count() != valueCount) {
             throw new MalformedException(
                     "a sparse vector has " + indices.count() + " indices and " + valueCount + " values");

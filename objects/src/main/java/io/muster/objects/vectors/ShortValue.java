@@ -53,7 +53,7 @@ public final class ShortValue {
         }
         shape((int) given | (tag == Values.DOUBLE || tag == Values.DOUBLES ? FLOATING : 0), 1);
         if (tag == Values.LONGS) {
-            Elements elements = Elements.read(in, PackedLongs.readWidth(in), length);
+            ElementRun elements = ElementRun.read(in, PackedLongs.readWidth(in), length);
             for (int i = 0; i < length; i++) {
                 integers[i] = elements.longAt(i);
             }
@@ -69,7 +69,7 @@ public final class ShortValue {
             return false;
         }
         shape(given, 1);
-        Elements elements = Elements.read(in, layout);
+        ElementRun elements = ElementRun.read(in, layout);
         for (int i = 0; i < length; i++) {
             if (isFloating()) {
                 cells[i] = elements.doubleAt(i);

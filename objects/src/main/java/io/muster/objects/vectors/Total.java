@@ -1,6 +1,6 @@
 package io.muster.objects.vectors;
 
-import io.muster.objects.Refusal;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;

@@ -1,6 +1,6 @@
 package io.muster.server.client;
 
-import io.muster.node.NodeSettings;
+import io.muster.node.env.NodeSettings;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds what all the clients' connections of a node hold in memory. Shared by the relay threads. */

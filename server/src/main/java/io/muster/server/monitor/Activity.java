@@ -3,7 +3,7 @@ package io.muster.server.monitor;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
-import io.muster.state.HotObject;
+import io.muster.state.api.HotObject;
 import java.util.List;
 import java.util.stream.Stream;
 

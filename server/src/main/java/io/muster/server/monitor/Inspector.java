@@ -4,7 +4,7 @@ import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

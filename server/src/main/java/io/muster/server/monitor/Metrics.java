@@ -1,12 +1,12 @@
 package io.muster.server.monitor;
 
 import io.muster.client.Muster;
-import io.muster.node.NodeStatus;
-import io.muster.node.Pressure;
-import io.muster.placement.Member;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.Pressure;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Status;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

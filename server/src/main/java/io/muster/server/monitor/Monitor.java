@@ -1,14 +1,15 @@
 package io.muster.server.monitor;
 
 import io.muster.node.Node;
-import io.muster.node.NodeStatus;
-import io.muster.node.group.Group;
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.server.net.EventThread;
-import io.muster.state.HotObject;
-import io.muster.state.Rounds;
+import io.muster.state.api.HotObject;
+import io.muster.state.api.RoundSummary;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ public final class Monitor {
         }
 
         /** A blank node has no replica that could say that it is recovering. One that has yet to split holds both parts. */
-        private boolean holdsItsShareOf(io.muster.placement.Group group) {
+        private boolean holdsItsShareOf(GroupPlacement group) {
             return group.moving()
                     || !group.target().contains(status.node())
                     || status.replicas().stream()
@@ -68,7 +69,7 @@ public final class Monitor {
         totals = traffic.totals();
         // The rounds that the log has replayed were counted before the restart.
         nodeThread.execute(() -> node.replicas().stream()
-                .filter(Group::hasState)
+                .filter(GroupReplica::hasState)
                 .forEach(group -> group.state().takeRounds()));
         ownThread.every(TimeUnit.SECONDS.toMillis(Activity.PERIOD_SECONDS), this::endPeriod);
     }
@@ -107,8 +108,8 @@ public final class Monitor {
     }
 
     private void takeRounds() {
-        for (Group group : node.replicas()) {
-            List<Rounds> taken =
+        for (GroupReplica group : node.replicas()) {
+            List<RoundSummary> taken =
                     group.hasState() && !group.isBusy() ? group.state().takeRounds() : List.of();
             if (!taken.isEmpty() && group.report().primary() == node.id()) {
                 taken.forEach(rounds::add);
@@ -119,7 +120,7 @@ public final class Monitor {
     /** Backups' samples are taken too, or one that became primary would report all that it ever applied. */
     private List<HotObject> takeHottest() {
         List<HotObject> led = new ArrayList<>();
-        for (Group group : node.replicas()) {
+        for (GroupReplica group : node.replicas()) {
             List<HotObject> taken =
                     group.hasState() && !group.isBusy() ? group.state().takeHottest() : List.of();
             if (group.report().primary() == node.id()) {

@@ -1,7 +1,7 @@
 package io.muster.server.monitor;
 
 import io.muster.client.Muster;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.muster.server.monitor;
 
-import io.muster.node.NodeStatus;
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Group;
-import io.muster.placement.Member;
-import io.muster.placement.ReplicaReport;
-import io.muster.state.HotObject;
-import io.muster.state.Slots;
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.state.api.HotObject;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -176,7 +176,8 @@ record Overview(
                 periods.isEmpty() ? null : Period.of(periods.getFirst()));
     }
 
-    private static GroupRow row(Group group, ClusterHealth health, Map<Integer, List<ReplicaReport>> replicas) {
+    private static GroupRow row(
+            GroupPlacement group, ClusterHealth health, Map<Integer, List<ReplicaReport>> replicas) {
         int primary = health.primaryOf(group.id());
         ReplicaReport report = Objects.requireNonNullElse(replicas.get(primary), List.<ReplicaReport>of()).stream()
                 .filter(replica -> replica.group() == group.id())
@@ -193,13 +194,13 @@ record Overview(
                 report == null ? null : report.waiters());
     }
 
-    private static String stateOf(Group group, @Nullable ReplicaReport primary) {
+    private static String stateOf(GroupPlacement group, @Nullable ReplicaReport primary) {
         if (primary == null) {
             return "stuck";
         } else if (group.moving()) {
             return "moving";
         } else if (!group.isSettled()) {
-            return group.splitAt() == Group.NONE ? "queued" : "splitting";
+            return group.splitAt() == GroupPlacement.NONE ? "queued" : "splitting";
         }
         return primary.lagging().isEmpty() ? "healthy" : "lagging";
     }

@@ -1,7 +1,7 @@
 package io.muster.server.monitor;
 
 import io.muster.client.Muster;
-import io.muster.placement.Group;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.protocol.Operation;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ public record Ranges(Muster muster) {
     record Partial(List<Answer> answers, boolean isWhole) {}
 
     /** Asks these groups at once, and any that have split off them since. It never fails. */
-    CompletableFuture<Partial> readWhatAnswers(List<Group> groups, String method) {
+    CompletableFuture<Partial> readWhatAnswers(List<GroupPlacement> groups, String method) {
         List<CompletableFuture<List<Answer>>> walks = groups.stream()
                 .map(group ->
                         walk(group.id(), group.end(), slot -> muster.readAsync(Operation.RANGE_TYPE, slot, method)))

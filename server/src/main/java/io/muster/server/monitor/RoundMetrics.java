@@ -3,7 +3,7 @@ package io.muster.server.monitor;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.protocol.CallHeader;
-import io.muster.state.Rounds;
+import io.muster.state.api.RoundSummary;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
@@ -45,7 +45,7 @@ final class RoundMetrics {
     }
 
     /** Of rounds that come together only the longest is known, so the others count at their mean. */
-    synchronized void add(Rounds rounds) {
+    synchronized void add(RoundSummary rounds) {
         Series series = byGeneration.computeIfAbsent(rounds.namespace(), _ -> new Series());
         byGeneration.putLast(rounds.namespace(), series);
         if (byGeneration.size() > MOST_NAMESPACES) {

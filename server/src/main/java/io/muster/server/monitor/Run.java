@@ -2,7 +2,7 @@ package io.muster.server.monitor;
 
 import io.muster.client.NamespaceLimits;
 import io.muster.protocol.CallHeader;
-import io.muster.state.Rounds;
+import io.muster.state.api.RoundSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -63,7 +63,7 @@ record Run(
     }
 
     private static Map<Long, List<Point>> pointsOf(List<Ranges.Answer> groups, long now) {
-        Map<Long, NavigableMap<Long, Rounds>> bySecond = new HashMap<>();
+        Map<Long, NavigableMap<Long, RoundSummary>> bySecond = new HashMap<>();
         for (Ranges.Answer group : groups) {
             for (Fields space : group.maps("namespaces")) {
                 long generation = space.number("namespace");
@@ -72,8 +72,8 @@ record Run(
                     bySecond.computeIfAbsent(generation, _ -> new TreeMap<>())
                             .merge(
                                     cells[i],
-                                    new Rounds(generation, cells[i + 1], cells[i + 2], cells[i + 3]),
-                                    Rounds::plus);
+                                    new RoundSummary(generation, cells[i + 1], cells[i + 2], cells[i + 3]),
+                                    RoundSummary::plus);
                 }
             }
         }
@@ -87,7 +87,7 @@ record Run(
         return points;
     }
 
-    private static Point pointOf(Rounds rounds, long secondsAgo) {
+    private static Point pointOf(RoundSummary rounds, long secondsAgo) {
         return new Point(
                 secondsAgo, rounds.count(), rounds.totalMillis() / 1e3 / rounds.count(), rounds.longestMillis() / 1e3);
     }

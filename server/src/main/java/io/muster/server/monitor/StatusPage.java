@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
-import io.muster.node.NodeStatus;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Joining;
-import io.muster.placement.Member;
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.directory.Joining;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.protocol.Operation;
-import io.muster.server.BlankNodes;
+import io.muster.server.net.BlankNodes;
 import io.muster.server.text.JsonText;
 import java.time.Duration;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.muster.server.monitor;
 
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterMap;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
 import io.muster.server.monitor.Overview.NodeRow;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

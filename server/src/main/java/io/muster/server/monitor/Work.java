@@ -2,9 +2,9 @@ package io.muster.server.monitor;
 
 import io.muster.client.Muster;
 import io.muster.client.NamespaceLimits;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Group;
-import io.muster.state.Slots;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,7 @@ record Work(
     /** Asks all groups at once, and fills in the namespaces' names by generation. */
     static Work ask(Muster muster, ClusterMap map, Names names) {
         Ranges ranges = new Ranges(muster);
-        List<Group> groups = map.groups().stream()
+        List<GroupPlacement> groups = map.groups().stream()
                 .filter(group -> group.id() != Slots.DIRECTORY)
                 .toList();
         CompletableFuture<Ranges.Partial> waits = ranges.readWhatAnswers(groups, "waiting");

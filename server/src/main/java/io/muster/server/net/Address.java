@@ -1,6 +1,6 @@
 package io.muster.server.net;
 
-import io.muster.client.net.Names;
+import io.muster.protocol.net.HostResolver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -45,9 +45,9 @@ public record Address(String host, int port) {
         return new InetSocketAddress(host, port);
     }
 
-    /** Every place that the host stands for, in random order, as {@link Names#lookUp} finds them. Empty if none. */
+    /** Every place that the host stands for, in random order, as {@link HostResolver#lookUp} finds them. Empty if none. */
     public CompletableFuture<List<InetSocketAddress>> lookUp(Duration patience) {
-        return Names.SYSTEM
+        return HostResolver.SYSTEM
                 .lookUp(host, patience)
                 .exceptionally(_ -> List.of())
                 .thenApply(hosts -> hosts.stream()

@@ -3,7 +3,7 @@ package io.muster.server.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.muster.client.net.Pacer;
+import io.muster.protocol.net.PollPacer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -33,7 +33,7 @@ public final class EventThread implements Executor {
     private final ManualIoEventLoop loop;
     private final List<BooleanSupplier> turns = new ArrayList<>();
     private final CompletableFuture<Void> running = new CompletableFuture<>();
-    private @Nullable Pacer pacer;
+    private @Nullable PollPacer pacer;
     private BooleanSupplier worthPolling = () -> false;
 
     public EventThread(String name, Transport transport) {
@@ -49,7 +49,7 @@ public final class EventThread implements Executor {
 
     /** Trades a tenth of a millisecond for fewer wake-ups, when there are many events. Call it before the start. */
     public void paceWhenBusy() {
-        pacer = new Pacer(BUSY_EVENTS_PER_SECOND);
+        pacer = new PollPacer(BUSY_EVENTS_PER_SECOND);
     }
 
     /** While this holds, the thread polls for a millisecond before it sleeps. Call it before the start. */

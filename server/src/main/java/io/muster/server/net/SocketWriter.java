@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SocketWriter {
     private final ByteBuffer buffer = ByteBuffer.allocateDirect(64 << 10);
-    private final Outbox outbox = new Outbox();
+    private final SendBuffer outbox = new SendBuffer();
 
     /** The channel's socket, if bytes may go to it as they are. */
     public static @Nullable Socket bareSocket(Channel channel) {

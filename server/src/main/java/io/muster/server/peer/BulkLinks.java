@@ -1,8 +1,8 @@
 package io.muster.server.peer;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.server.net.EventThread;
-import io.muster.server.net.Outbox;
+import io.muster.server.net.SendBuffer;
 import io.muster.server.net.Transport;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
@@ -42,13 +42,13 @@ final class BulkLinks {
     }
 
     void send(int peer, @Nullable String address, byte[] packet, int length) {
-        Outbox framed = new Outbox();
+        SendBuffer framed = new SendBuffer();
         framed.addFrame(packet, length);
         send(peer, address, length, () -> framed);
     }
 
     /** The packet is framed on the peer's thread. */
-    void send(int peer, @Nullable String address, int length, Supplier<Outbox> framing) {
+    void send(int peer, @Nullable String address, int length, Supplier<SendBuffer> framing) {
         Route route = routeTo(peer);
         route.handedOver.addAndGet(length);
         route.shard.thread.execute(() -> {

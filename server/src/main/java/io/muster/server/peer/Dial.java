@@ -30,7 +30,7 @@ final class Dial {
 
     private final PeerNetwork network;
     private final Peer peer;
-    private final Link link;
+    private final PeerLink link;
     private final PeerHello hello;
     private final Future<?> deadline;
     private final Queue<InetSocketAddress> untried = new ArrayDeque<>();
@@ -38,7 +38,7 @@ final class Dial {
     private @Nullable Channel channel;
     private boolean over;
 
-    Dial(PeerNetwork network, Peer peer, Link link, PeerHello hello, long delayMillis) {
+    Dial(PeerNetwork network, Peer peer, PeerLink link, PeerHello hello, long delayMillis) {
         this.network = network;
         this.peer = peer;
         this.link = link;

@@ -21,7 +21,7 @@ final class LinkPacer {
     private static final long CENSUS_NANOS = MILLISECONDS.toNanos(100);
 
     private final EventThread thread;
-    private final List<Link> held = new ArrayList<>();
+    private final List<PeerLink> held = new ArrayList<>();
     private long censusStartedAt = System.nanoTime();
     private int busyLinks;
     private long gapNanos;
@@ -31,7 +31,7 @@ final class LinkPacer {
     }
 
     /** Whether a link that was last written at that time must wait. If so, it is released within one gap. */
-    boolean holds(Link link, long writtenAt, long now) {
+    boolean holds(PeerLink link, long writtenAt, long now) {
         count(writtenAt, now);
         if (now - writtenAt >= gapNanos) {
             return false;
@@ -55,7 +55,7 @@ final class LinkPacer {
     }
 
     private void release() {
-        held.forEach(Link::release);
+        held.forEach(PeerLink::release);
         held.clear();
     }
 }

@@ -8,9 +8,9 @@ import io.netty.channel.Channel;
 final class LinkSocket extends FrameReader {
     private static final int MAX_PACKET_BYTES = 2 * Limits.MAX_FRAME_BYTES;
 
-    private final Link link;
+    private final PeerLink link;
 
-    LinkSocket(Channel channel, Link link) {
+    LinkSocket(Channel channel, PeerLink link) {
         super(channel, MAX_PACKET_BYTES);
         this.link = link;
     }

@@ -1,6 +1,6 @@
 package io.muster.server.peer;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +13,7 @@ final class Peer {
 
     private final PeerNetwork network;
     private final int id;
-    private final Map<Lane, Link> links = new EnumMap<>(Lane.class);
+    private final Map<Lane, PeerLink> links = new EnumMap<>(Lane.class);
     private final @Nullable String address;
     private boolean troubled;
     private @Nullable String lastRefusal;
@@ -29,10 +29,10 @@ final class Peer {
         return id;
     }
 
-    Link link(Lane lane) {
-        Link link = links.get(lane);
+    PeerLink link(Lane lane) {
+        PeerLink link = links.get(lane);
         if (link == null) {
-            link = new Link(network, this, lane);
+            link = new PeerLink(network, this, lane);
             links.put(lane, link);
         }
         return link;
@@ -48,11 +48,11 @@ final class Peer {
     }
 
     void reset() {
-        links.values().forEach(Link::reset);
+        links.values().forEach(PeerLink::reset);
     }
 
     void retireIdleLinks() {
-        links.values().forEach(Link::retireIfIdle);
+        links.values().forEach(PeerLink::retireIfIdle);
     }
 
     void linkOpened() {

@@ -1,6 +1,6 @@
 package io.muster.server.peer;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;

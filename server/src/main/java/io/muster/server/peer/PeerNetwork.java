@@ -1,12 +1,12 @@
 package io.muster.server.peer;
 
-import io.muster.node.Lane;
-import io.muster.node.Network;
-import io.muster.placement.Member;
+import io.muster.node.env.Lane;
+import io.muster.node.env.Network;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
-import io.muster.server.net.Outbox;
+import io.muster.server.net.SendBuffer;
 import io.muster.server.net.Transport;
 import io.muster.server.security.Security;
 import io.netty.bootstrap.Bootstrap;
@@ -61,7 +61,7 @@ public final class PeerNetwork implements Network {
     private final Bootstrap dialer;
     private final LinkPacer pacer;
     private final StallWatch stalls;
-    private final Knocker knocker;
+    private final Prober prober;
     private List<Address> seeds = List.of();
     private final Map<Integer, List<Peer>> peers = new HashMap<>();
     private @Nullable Receiver receiver;
@@ -73,7 +73,7 @@ public final class PeerNetwork implements Network {
         thread = nodeThread;
         pacer = new LinkPacer(nodeThread);
         stalls = new StallWatch(nodeThread);
-        knocker = new Knocker(nodeThread, transport, self.security());
+        prober = new Prober(nodeThread, transport, self.security());
         dialer = dialerOn(nodeThread, transport);
         nodeThread.every(bounds.idleMillis(), () -> peers.values().forEach(all -> all.forEach(Peer::retireIdleLinks)));
     }
@@ -116,8 +116,8 @@ public final class PeerNetwork implements Network {
     @Override
     public void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
         int length = parts.stream().mapToInt(ByteReader::remaining).sum();
-        Supplier<Outbox> framing = () -> {
-            Outbox framed = new Outbox();
+        Supplier<SendBuffer> framing = () -> {
+            SendBuffer framed = new SendBuffer();
             framed.beginFrame(length);
             parts.forEach(part -> framed.add(part.array(), part.position(), part.remaining()));
             return framed;
@@ -129,7 +129,7 @@ public final class PeerNetwork implements Network {
         }
     }
 
-    void send(int peer, @Nullable String address, Lane lane, Outbox framed) {
+    void send(int peer, @Nullable String address, Lane lane, SendBuffer framed) {
         peer(peer, address).link(lane).send(framed);
     }
 
@@ -156,15 +156,15 @@ public final class PeerNetwork implements Network {
     }
 
     @Override
-    public void knockAtSeeds() {
+    public void probeAtSeeds() {
         byte[] hello = new PeerHello(self.clusterId(), self.node(), ANY_NODE, Lane.CONTROL, self.address()).encode();
-        seeds.forEach(seed -> knocker.knock(seed, hello));
+        seeds.forEach(seed -> prober.probe(seed, hello));
     }
 
     @Override
-    public void knockAtFormer(String address) {
+    public void probeAtFormer(String address) {
         byte[] hello = new PeerHello(self.clusterId(), self.node(), FORMER_NODE, Lane.CONTROL, self.address()).encode();
-        var _ = knocker.knock(Address.parse(address), hello);
+        var _ = prober.probe(Address.parse(address), hello);
     }
 
     /** Whether the other end of an accepted connection may greet as a node at all. Any thread may ask. */

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Namespace;
 import io.muster.objects.BuiltInTypes;
-import io.muster.objects.ObjectType.Effect;
+import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.redis.RedisError;
 import io.muster.objects.redis.Resp;
 import io.muster.objects.redis.Scalars;
@@ -34,7 +34,7 @@ final class AnyCall {
     private boolean withdrawn;
     private long waitLimitMillis = CallHeader.NO_WAIT_LIMIT;
 
-    AnyCall(Request request, String clusterId) {
+    AnyCall(RedisRequest request, String clusterId) {
         this.clusterId = clusterId;
         byte[][] words = request.words;
         int at = 1;
@@ -86,7 +86,7 @@ final class AnyCall {
         return withdrawn;
     }
 
-    void send(Caller caller, Resp reply) {
+    void send(RedisCaller caller, Resp reply) {
         if (namespace == null) {
             sendIn(caller.homeNamespace(), caller, reply);
         } else if (namespace.contains("/")) {
@@ -130,7 +130,7 @@ final class AnyCall {
         return parsed.generation();
     }
 
-    private void findNamespaceAndSend(String name, Caller caller, Resp reply) {
+    private void findNamespaceAndSend(String name, RedisCaller caller, Resp reply) {
         caller.call(
                 out -> {
                     CallHeader.unrecorded(out, 0, CallHeader.DEFAULT_NAMESPACE);
@@ -147,7 +147,7 @@ final class AnyCall {
                 });
     }
 
-    private void sendIn(long generation, Caller caller, Resp reply) {
+    private void sendIn(long generation, RedisCaller caller, Resp reply) {
         caller.call(
                 out -> {
                     if (client == null) {

@@ -2,7 +2,7 @@ package io.muster.server.redis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.muster.objects.redis.Command;
+import io.muster.objects.redis.RedisCommand;
 import io.muster.objects.redis.RedisError;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a client's bytes into {@link Request}s, as arrays or typed inline. Memory follows the bytes that have come, not
+ * Cuts a client's bytes into {@link RedisRequest}s, as arrays or typed inline. Memory follows the bytes that have come, not
  * the lengths that they claim. After a protocol error it passes on a {@link RedisError}, and then nothing.
  */
 final class CommandDecoder extends ByteToMessageDecoder {
@@ -63,7 +63,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         try {
             if (!broken && read(in)) {
-                out.add(new Request(words.toArray(byte[][]::new), weight));
+                out.add(new RedisRequest(words.toArray(byte[][]::new), weight));
                 words.clear();
                 weight = 0;
             }
@@ -115,8 +115,8 @@ final class CommandDecoder extends ByteToMessageDecoder {
             if (!line.startsWith("$")) {
                 throw error("expected '$'");
             }
-            nextWordBytes =
-                    length(line, Math.min(Command.MAX_WORD_BYTES, maxBytes - weight - WORD_OVERHEAD_BYTES), "bulk");
+            nextWordBytes = length(
+                    line, Math.min(RedisCommand.MAX_WORD_BYTES, maxBytes - weight - WORD_OVERHEAD_BYTES), "bulk");
         }
         if (in.readableBytes() < nextWordBytes + 2) {
             return false;

@@ -8,16 +8,16 @@ import java.util.List;
 final class Lanes {
     static final int MAX = 64;
 
-    private final Caller first;
+    private final RedisCaller first;
     private final ByteWriter out;
-    private final List<Caller> callers = new ArrayList<>();
+    private final List<RedisCaller> callers = new ArrayList<>();
     private final List<ByteWriter> replies = new ArrayList<>();
     private int unanswered;
 
     /** What one call needs: it writes its reply and then says that it is done. */
-    record Lane(Caller caller, ByteWriter reply, Runnable done) {}
+    record Lane(RedisCaller caller, ByteWriter reply, Runnable done) {}
 
-    Lanes(Caller first, ByteWriter out) {
+    Lanes(RedisCaller first, ByteWriter out) {
         this.first = first;
         this.out = out;
     }
@@ -42,7 +42,7 @@ final class Lanes {
     }
 
     void close() {
-        callers.forEach(Caller::close);
+        callers.forEach(RedisCaller::close);
         callers.clear();
     }
 

@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
 import io.muster.objects.redis.Peek;
-import io.muster.objects.redis.Script;
+import io.muster.objects.redis.RedisScript;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +23,8 @@ final class ReadWaves {
     private static final int MOST_BYTES = 64 << 10;
     private static final int LONGEST_REST = 1024;
 
-    private final Caller first;
-    private final List<Caller> callers = new ArrayList<>();
+    private final RedisCaller first;
+    private final List<RedisCaller> callers = new ArrayList<>();
     private int mostReads = LEAST_READS;
     /** After waves that gained nothing, so many are left out, since the keys are probably large or ever changing. */
     private int rest;
@@ -32,17 +32,17 @@ final class ReadWaves {
     private int restLeft;
     private int unanswered;
 
-    ReadWaves(Caller first) {
+    ReadWaves(RedisCaller first) {
         this.first = first;
     }
 
     /** The reads at the head of the queue, or none if waves would not help. */
-    List<Script.Step> choose(Iterable<Request> queue) {
-        List<Script.Step> reads = new ArrayList<>();
+    List<RedisScript.Step> choose(Iterable<RedisRequest> queue) {
+        List<RedisScript.Step> reads = new ArrayList<>();
         int slots = 0;
-        int lastSlot = Request.NO_SLOT;
+        int lastSlot = RedisRequest.NO_SLOT;
         int weight = 0;
-        for (Request request : queue) {
+        for (RedisRequest request : queue) {
             weight += request.weight;
             if (request.step == null
                     || !request.step.command().onlyReads()
@@ -62,7 +62,7 @@ final class ReadWaves {
     }
 
     /** Gives the replies of as many reads, from the first on, as can be trusted. The others have not happened. */
-    void run(List<Script.Step> reads, int protocol, Consumer<List<byte[]>> then) {
+    void run(List<RedisScript.Step> reads, int protocol, Consumer<List<byte[]>> then) {
         peek(
                 reads,
                 protocol,
@@ -78,7 +78,7 @@ final class ReadWaves {
     }
 
     void close() {
-        callers.forEach(Caller::close);
+        callers.forEach(RedisCaller::close);
         callers.clear();
     }
 
@@ -101,19 +101,19 @@ final class ReadWaves {
     }
 
     /** Gives the answers up to the first that failed or was too long. */
-    private void peek(List<Script.Step> reads, int protocol, Consumer<List<Peek>> then) {
+    private void peek(List<RedisScript.Step> reads, int protocol, Consumer<List<Peek>> then) {
         List<@Nullable Peek> answers = new ArrayList<>();
         unanswered = reads.size();
         if (reads.isEmpty()) {
             then.accept(List.of());
         }
-        for (Script.Step read : reads) {
+        for (RedisScript.Step read : reads) {
             int place = answers.size();
             answers.add(null);
             if (callers.size() == place) {
                 callers.add(first.sibling());
             }
-            callers.get(place).call(new Script(protocol, false, List.of(read)), Peek.METHOD, (status, result) -> {
+            callers.get(place).call(new RedisScript(protocol, false, List.of(read)), Peek.METHOD, (status, result) -> {
                 answers.set(place, status == Status.OK ? Peek.read(result) : null);
                 if (--unanswered == 0) {
                     then.accept(answers.stream()

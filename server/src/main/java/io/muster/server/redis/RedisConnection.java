@@ -6,7 +6,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
-import io.muster.server.net.Outbox;
+import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a socket to its {@link Conversation}, and bounds the memory between them. Owned by a relay's thread. */
+/** Joins a socket to its {@link RedisSession}, and bounds the memory between them. Owned by a relay's thread. */
 final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
@@ -42,8 +42,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final CommandDecoder decoder;
     private final EventThread thread;
     private final ByteWriter replies = new ByteWriter();
-    private final Outbox outbox = new Outbox();
-    private final Conversation conversation;
+    private final SendBuffer outbox = new SendBuffer();
+    private final RedisSession conversation;
     private final FixedRecvByteBufAllocator reads = new FixedRecvByteBufAllocator(READ_BYTES);
     private final StallDetector silence = new StallDetector(1, PATIENCE_CHECKS);
     private final StallDetector slowInput = new StallDetector(READ_BYTES, PATIENCE_CHECKS_WHILE_OTHERS_WAIT);
@@ -62,7 +62,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         this.decoder = decoder;
         thread = relay.thread();
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
-        conversation = new Conversation(port, new Caller(relay, this::advance), replies, decoder::trust);
+        conversation = new RedisSession(port, new RedisCaller(relay, this::advance), replies, decoder::trust);
     }
 
     @Override
@@ -72,7 +72,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (message instanceof Request request) {
+        if (message instanceof RedisRequest request) {
             transferredBytes += request.weight;
             conversation.add(request);
             if (!conversation.isAuthenticated()) {

@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
 import io.muster.objects.redis.RedisError;
-import io.muster.objects.redis.Script;
+import io.muster.objects.redis.RedisScript;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,22 +9,23 @@ import java.util.Objects;
 /** The commands between MULTI and EXEC. They must fit one call, or else none of them runs. */
 final class Transaction {
 
-    private final List<Script.Step> steps = new ArrayList<>();
-    private int slot = Request.NO_SLOT;
+    private final List<RedisScript.Step> steps = new ArrayList<>();
+    private int slot = RedisRequest.NO_SLOT;
     private long weight;
     private boolean spoiled;
 
-    void add(Request request) {
+    void add(RedisRequest request) {
         if (request.step == null) {
             throw spoil(Objects.requireNonNullElseGet(
                     request.problem,
                     () -> new RedisError("ERR '" + request.keyword + "' is not supported in a transaction")));
         }
-        if (slot != Request.NO_SLOT && request.slot != slot) {
+        if (slot != RedisRequest.NO_SLOT && request.slot != slot) {
             throw spoil(RedisError.crossSlot());
         }
-        if (steps.size() == Script.MAX_STEPS || weight + request.weight > CommandDecoder.MAX_COMMAND_BYTES) {
-            throw spoil(new RedisError("ERR a transaction takes " + Script.MAX_STEPS + " commands and 16 MiB at most"));
+        if (steps.size() == RedisScript.MAX_STEPS || weight + request.weight > CommandDecoder.MAX_COMMAND_BYTES) {
+            throw spoil(new RedisError(
+                    "ERR a transaction takes " + RedisScript.MAX_STEPS + " commands and 16 MiB at most"));
         }
         slot = request.slot;
         weight += request.weight;
@@ -35,7 +36,7 @@ final class Transaction {
         return weight;
     }
 
-    List<Script.Step> steps() {
+    List<RedisScript.Step> steps() {
         if (spoiled) {
             throw new RedisError("EXECABORT Transaction discarded because of previous errors.");
         }

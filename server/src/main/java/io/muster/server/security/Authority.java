@@ -1,6 +1,6 @@
 package io.muster.server.security;
 
-import io.muster.client.net.Tls;
+import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;

@@ -1,8 +1,8 @@
 package io.muster.server.security;
 
 import io.muster.client.Muster;
-import io.muster.node.CredentialStatus;
 import io.muster.node.relay.Role;
+import io.muster.node.status.CredentialStatus;
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
 

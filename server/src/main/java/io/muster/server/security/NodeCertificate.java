@@ -1,7 +1,7 @@
 package io.muster.server.security;
 
 import io.muster.client.Credentials;
-import io.muster.client.net.Tls;
+import io.muster.protocol.net.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;

@@ -2,10 +2,10 @@ package io.muster.server.security;
 
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
-import io.muster.client.net.Tls;
-import io.muster.node.CredentialStatus;
 import io.muster.node.relay.Role;
-import io.muster.server.StartFailure;
+import io.muster.node.status.CredentialStatus;
+import io.muster.protocol.net.Tls;
+import io.muster.server.net.StartFailure;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OpenSsl;

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FatalTest {
     @ParameterizedTest
     @ValueSource(strings = {"task", "timer", "turn"})
-    void j1_aFailureOnAnEventThreadHaltsTheProcess(String where) throws Exception {
+    void aFailureOnAnEventThreadHaltsTheProcess(String where) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process process = new ProcessBuilder(
                         java, "-cp", System.getProperty("java.class.path"), Failing.class.getName(), where)

@@ -2,7 +2,7 @@ package io.muster.server.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.protocol.MalformedException;
 import io.muster.server.net.Address;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.muster.storage.memory;
 
-import io.muster.storage.Disk;
+import io.muster.storage.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -69,7 +69,7 @@ public final class MemoryDisk implements Disk {
     }
 
     /** Like {@link #restore}, but from a snapshot of the whole disk, so that even the files' times are as they were. */
-    public void restoreImage(Copy copy) {
+    public void restoreSnapshot(Copy copy) {
         restore(copy);
         createdAt = copy.createdAt();
     }

@@ -1,12 +1,14 @@
 package io.muster.bench;
 
 import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Report;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.methods.Methods;
+import io.muster.bench.options.BenchOptions;
 import io.muster.bench.store.ClusterSite;
 import io.muster.bench.store.Site;
-import io.muster.bench.workload.Run;
-import io.muster.bench.workload.Workload;
+import io.muster.bench.workload.BenchRun;
+import io.muster.bench.workload.BenchWorkload;
 import io.muster.client.Muster;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -33,20 +35,20 @@ public final class Bench {
     }
 
     static Report run(Site site, BenchOptions options, PrintWriter log) throws InterruptedException {
-        try (Run run = new Run(site, options, log)) {
-            List<Workload> workloads = Workload.allFor(run);
-            for (Workload workload : workloads) {
+        try (BenchRun run = new BenchRun(site, options, log)) {
+            List<BenchWorkload> workloads = BenchWorkload.allFor(run);
+            for (BenchWorkload workload : workloads) {
                 workload.prepare();
             }
             run.fleet().meet();
-            workloads.forEach(Workload::start);
+            workloads.forEach(BenchWorkload::start);
             run.window().run(options.warmup(), options.seconds());
-            for (Workload workload : workloads) {
+            for (BenchWorkload workload : workloads) {
                 workload.finish();
             }
             run.fleet().meet();
             Summary own = new Summary();
-            for (Workload workload : workloads) {
+            for (BenchWorkload workload : workloads) {
                 workload.audit(own);
             }
             run.window().meters().forEach(meter -> meter.addTo(own));
@@ -55,7 +57,7 @@ public final class Bench {
         }
     }
 
-    private static Report report(Run run, List<Workload> workloads, Summary fleet) {
+    private static Report report(BenchRun run, List<BenchWorkload> workloads, Summary fleet) {
         Map<String, Object> figures = new LinkedHashMap<>();
         figures.put("workload", run.options().kind().toString());
         figures.put("seed", run.fleet().seed());

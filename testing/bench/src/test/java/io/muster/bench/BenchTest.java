@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.bench.FakeStore.Fault;
+import io.muster.bench.measure.Report;
+import io.muster.bench.options.BenchOptions;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.List;

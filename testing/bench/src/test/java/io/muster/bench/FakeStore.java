@@ -1,7 +1,7 @@
 package io.muster.bench;
 
-import io.muster.bench.store.Caller;
 import io.muster.bench.store.Site;
+import io.muster.bench.store.StoreCaller;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -138,12 +138,12 @@ final class FakeStore implements Site, AutoCloseable {
     }
 
     @Override
-    public Caller connect() {
+    public StoreCaller connect() {
         return new FakeCaller();
     }
 
     @Override
-    public Caller connectAs(String name) {
+    public StoreCaller connectAs(String name) {
         return connect();
     }
 
@@ -152,7 +152,7 @@ final class FakeStore implements Site, AutoCloseable {
         thread.shutdownNow();
     }
 
-    private class FakeCaller implements Caller {
+    private class FakeCaller implements StoreCaller {
         @Override
         public CompletableFuture<Long> increment(String counter) {
             return later(() -> write(counter, new long[] {1}));
@@ -231,7 +231,7 @@ final class FakeStore implements Site, AutoCloseable {
         }
 
         @Override
-        public void chain(Duration deadline, Consumer<Caller> calls) {
+        public void chain(Duration deadline, Consumer<StoreCaller> calls) {
             calls.accept(new FakeChain());
         }
 

@@ -1,18 +1,18 @@
 package io.muster.simulation;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.placement.ClusterMap;
+import io.muster.placement.map.ClusterMap;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,9 +60,9 @@ class GrowthTest {
 
     private void addToEach(SimulatedClient client, long expected) {
         List<Answer> answers = IntStream.range(0, COUNTERS)
-                .mapToObj(i -> client.call(Request.of("counter", "c" + i, "add", 1)))
+                .mapToObj(i -> client.call(ModelRequest.of("counter", "c" + i, "add", 1)))
                 .toList();
         world.pollUntil(() -> answers.stream().allMatch(Answer::isGiven), 10 * MILLISECOND, MINUTE);
-        assertThat(answers).extracting(Answer::result).containsOnly(Result.ok(expected));
+        assertThat(answers).extracting(Answer::result).containsOnly(ModelResult.ok(expected));
     }
 }

@@ -1,23 +1,23 @@
 package io.muster.simulation;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Group;
-import io.muster.placement.Member;
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
-import io.muster.state.Slots;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
+import io.muster.state.core.Slots;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -111,15 +111,15 @@ class ScaleTest {
                         directory, map.groupOwning(Slots.ofName(each)).nodes()))
                 .findFirst()
                 .orElseThrow();
-        Request add = Request.of("counter", name, "add", 1);
+        ModelRequest add = ModelRequest.of("counter", name, "add", 1);
 
         directory.forEach(node -> cluster.machineOf(node).cutPower());
-        assertThat(call(add)).isEqualTo(Result.ok(1));
+        assertThat(call(add)).isEqualTo(ModelResult.ok(1));
         int primary =
                 cluster.health().primaryOf(map.groupOwning(Slots.ofName(name)).id());
         cluster.machineOf(primary).cutPower();
 
-        assertThat(call(add)).isEqualTo(Result.ok(2));
+        assertThat(call(add)).isEqualTo(ModelResult.ok(2));
         assertThat(cluster.health().primaryOf(Slots.DIRECTORY)).isNegative();
         assertThat(cluster.newestMap()).isEqualTo(map);
     }
@@ -148,7 +148,7 @@ class ScaleTest {
             }
             for (SimulatedClient client : clients) {
                 long sentAt = world.now();
-                answers.add(client.call(Request.of("counter", "c" + random.nextInt(100 * NODES), "add", 1)));
+                answers.add(client.call(ModelRequest.of("counter", "c" + random.nextInt(100 * NODES), "add", 1)));
                 answers.getLast().then(_ -> waits.accept(world.now() - sentAt));
             }
             world.runFor(100 * MILLISECOND);
@@ -168,7 +168,7 @@ class ScaleTest {
     }
 
     /** By a client that has never connected before. */
-    private Result call(Request request) {
+    private ModelResult call(ModelRequest request) {
         Answer answer = cluster.connect("client", null).call(request);
         world.runUntil(answer::isGiven, 5 * SECOND);
         return answer.result();
@@ -201,7 +201,7 @@ class ScaleTest {
     private static boolean isRepaired(ClusterMap map) {
         return map.isSettled()
                 && map.groups().stream()
-                        .map(Group::target)
+                        .map(GroupPlacement::target)
                         .flatMap(List::stream)
                         .allMatch(node -> map.member(node).isLive());
     }

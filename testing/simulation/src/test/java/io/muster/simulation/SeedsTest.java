@@ -2,7 +2,7 @@ package io.muster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.PathEvent;
+import io.muster.node.status.PathEvent;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.fault.Fault;
 import java.util.ArrayList;

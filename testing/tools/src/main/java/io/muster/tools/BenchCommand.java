@@ -1,16 +1,16 @@
 package io.muster.tools;
 
 import io.muster.bench.Bench;
-import io.muster.bench.BenchOptions;
-import io.muster.bench.Report;
+import io.muster.bench.measure.Report;
+import io.muster.bench.options.BenchOptions;
 import io.muster.bench.store.FleetException;
-import io.muster.cli.ClusterOptions;
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Json;
-import io.muster.cli.Survey;
+import io.muster.cli.common.ClusterOptions;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Json;
+import io.muster.cli.common.Survey;
 import io.muster.client.MusterException;
-import io.muster.node.NodeStatus;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.map.ReplicaReport;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.concurrent.Callable;

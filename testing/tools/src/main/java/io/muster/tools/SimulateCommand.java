@@ -1,10 +1,10 @@
 package io.muster.tools;
 
-import io.muster.cli.CommandFailure;
-import io.muster.cli.Json;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Json;
 import io.muster.simulation.Campaign;
 import io.muster.simulation.SeededRun;
-import io.muster.simulation.kernel.Time;
+import io.muster.simulation.kernel.Nanos;
 import java.io.PrintWriter;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
             "A seed decides everything in its run, so a failure can be replayed with --seed and --trace."
         })
 final class SimulateCommand implements Callable<Integer> {
-    private static final long PROGRESS_EVERY_NANOS = 2 * Time.SECOND;
+    private static final long PROGRESS_EVERY_NANOS = 2 * Nanos.SECOND;
 
     @Spec
     @SuppressWarnings("NullAway.Init")
@@ -103,7 +103,7 @@ final class SimulateCommand implements Callable<Integer> {
                 Locale.ROOT,
                 "runs: %d, simulated seconds: %d, violations: %d, trace hash: %s%n",
                 report.runs,
-                campaign.simulatedNanos() / Time.SECOND,
+                campaign.simulatedNanos() / Nanos.SECOND,
                 report.violations,
                 report.traceHash);
         if (report.violations > 0 && !trace) {

@@ -1,8 +1,8 @@
 package io.muster.tools;
 
 import io.muster.cli.MusterCommand;
-import io.muster.cli.faults.FaultsCommand;
-import io.muster.cli.faults.SoakCommand;
+import io.muster.tools.faults.FaultsCommand;
+import io.muster.tools.faults.SoakCommand;
 import java.util.List;
 
 /** The {@code muster} command with the subcommands that test and measure it. The launcher picks this for them. */

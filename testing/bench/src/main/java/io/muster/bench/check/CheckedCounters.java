@@ -1,6 +1,6 @@
 package io.muster.bench.check;
 
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
  * The hashes of all values handed out are summed, and must come to the sum for 1 to each counter's final value: so
  * none was repeated or skipped, whichever load machine got it.
  */
-public final class CheckedCounters implements Ledger {
+public final class CheckedCounters implements WriteTally {
     private static final int RECENT_BITS = 20;
     private static final int VALUE_BITS = 38;
 
@@ -42,13 +42,13 @@ public final class CheckedCounters implements Ledger {
         words = new AtomicLongArray(2 * count);
     }
 
-    public void increment(Caller caller, int counter, Completion completion) {
+    public void increment(StoreCaller caller, int counter, Completion completion) {
         long floor = noteSending(counter);
         checkIncrement(caller.increment(name(counter)), counter, floor, completion);
     }
 
     /** Claims an index, which must be at least {@code from} and below {@code to}. */
-    public void claim(Caller caller, int counter, long from, long to, Completion completion) {
+    public void claim(StoreCaller caller, int counter, long from, long to, Completion completion) {
         long floor = noteSending(counter);
         CompletableFuture<Long> value = caller.claim(name(counter)).thenApply(index -> {
             if (index < from || index >= to) {
@@ -60,7 +60,7 @@ public final class CheckedCounters implements Ledger {
     }
 
     @Override
-    public void read(Caller caller, int counter, Completion completion) {
+    public void read(StoreCaller caller, int counter, Completion completion) {
         long floor = highest(counter);
         caller.get(name(counter)).whenComplete((value, failure) -> {
             if (failure == null) {

@@ -1,7 +1,7 @@
 package io.muster.bench.check;
 
 import io.muster.bench.check.Digest.Sample;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * were known to be there when the read was sent and the number sent so far. A value that holds all that were sent must
  * have exactly their digest.
  */
-public final class CheckedMaps implements Ledger {
+public final class CheckedMaps implements WriteTally {
     private static final int LOCKS = 4096;
 
     // A cell's four words share a cache line.
@@ -50,13 +50,13 @@ public final class CheckedMaps implements Ledger {
         return map * keys.size() + key;
     }
 
-    public void merge(Caller caller, int cell, Sample sample, Completion completion) {
+    public void merge(StoreCaller caller, int cell, Sample sample, Completion completion) {
         noteSending(cell, 1, sample);
         acknowledge(caller.merge(map(cell), key(cell), sample.values()), cell, 1, sample, completion);
     }
 
     /** Merges the sample into every key of a map with one call. */
-    public void mergeAll(Caller caller, int map, Sample sample, Completion completion) {
+    public void mergeAll(StoreCaller caller, int map, Sample sample, Completion completion) {
         int first = cell(map, 0);
         Map<String, long[]> entries = new HashMap<>();
         keys.forEach(key -> entries.put(key, sample.values()));
@@ -85,7 +85,7 @@ public final class CheckedMaps implements Ledger {
     }
 
     @Override
-    public void read(Caller caller, int cell, Completion completion) {
+    public void read(StoreCaller caller, int cell, Completion completion) {
         long least = Math.max(word(cell, ACKNOWLEDGED), word(cell, MOST_READ));
         caller.read(map(cell), key(cell)).whenComplete((values, failure) -> {
             if (failure == null) {

@@ -24,7 +24,7 @@ public final class Summary {
     }
 
     public Histogram timing(String name) {
-        return timings.computeIfAbsent(name, _ -> new Histogram(Meter.DIGITS));
+        return timings.computeIfAbsent(name, _ -> new Histogram(LatencyMeter.DIGITS));
     }
 
     public double millisAt(String timing, double percentile) {

@@ -1,9 +1,10 @@
 package io.muster.bench.methods;
 
-import io.muster.bench.BenchOptions;
-import io.muster.bench.Report;
 import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Report;
+import io.muster.bench.measure.Row;
 import io.muster.bench.methods.Subject.Sheet;
+import io.muster.bench.options.BenchOptions;
 import io.muster.bench.store.ClusterSite;
 import io.muster.client.Muster;
 import java.io.PrintWriter;

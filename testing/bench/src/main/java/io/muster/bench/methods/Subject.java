@@ -1,6 +1,7 @@
 package io.muster.bench.methods;
 
 import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Row;
 import io.muster.client.MusterException;
 import java.util.List;
 import java.util.Objects;

@@ -2,14 +2,14 @@ package io.muster.bench.record;
 
 import static java.util.Objects.requireNonNull;
 
-import io.muster.faults.check.Shape;
 import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Shape;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -87,10 +87,10 @@ public final class Tape {
     public static List<Exchange> play(byte[] chunk, int part, Timebase timebase) {
         List<Exchange> exchanges = new ArrayList<>();
         Map<Integer, String> clients = new HashMap<>();
-        Map<Request, Request> shared = new HashMap<>(); // A hot counter's millions of calls need only one.
+        Map<ModelRequest, ModelRequest> shared = new HashMap<>(); // A hot counter's millions of calls need only one.
         for (ByteReader in = new ByteReader(chunk); in.hasMore(); ) {
             String client = clients.computeIfAbsent(in.natural(), number -> "client " + number + " of part " + part);
-            Request request = request(Method.values()[in.u8()], in.text(), Values.read(in));
+            ModelRequest request = request(Method.values()[in.u8()], in.text(), Values.read(in));
             long sent = in.varint();
             long answered = sent + in.varint();
             exchanges.add(new Exchange(
@@ -100,15 +100,15 @@ public final class Tape {
                     shared.computeIfAbsent(request, _ -> request),
                     timebase.earliest(sent),
                     timebase.latest(answered),
-                    Result.decode(in.blob())));
+                    ModelResult.decode(in.blob())));
         }
         return exchanges;
     }
 
     @SuppressWarnings("EnumOrdinal") // Only the same program reads a tape.
-    private void write(Call call, long sent, long answered, Result result) {
+    private void write(Call call, long sent, long answered, ModelResult result) {
         byte[] outcome = result.status() == Status.OK
-                ? Values.result(Result.encodable(result.value()))
+                ? Values.result(ModelResult.encodable(result.value()))
                 : result.status().result("");
         Reel reel = reels.get(Math.floorMod(call.object().hashCode(), reels.size()));
         synchronized (reel) {
@@ -122,7 +122,7 @@ public final class Tape {
         calls.increment();
     }
 
-    private static Request request(Method method, String object, @Nullable Object argument) {
+    private static ModelRequest request(Method method, String object, @Nullable Object argument) {
         return switch (method) {
             case INCREMENT -> Shape.increment(object);
             case COUNT -> Shape.count(object);

@@ -2,7 +2,7 @@ package io.muster.bench.record;
 
 import io.muster.bench.record.Tape.Call;
 import io.muster.bench.record.Tape.Method;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,13 +12,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a caller's calls on a tape, and refuses those that the rules could not judge. */
-public final class TapedCaller implements Caller {
-    private final Caller caller;
+public final class TapedCaller implements StoreCaller {
+    private final StoreCaller caller;
     private final Tape tape;
     private final IntSupplier newClient;
     private final int client;
 
-    public TapedCaller(Caller caller, Tape tape, IntSupplier newClient) {
+    public TapedCaller(StoreCaller caller, Tape tape, IntSupplier newClient) {
         this.caller = caller;
         this.tape = tape;
         this.newClient = newClient;
@@ -116,7 +116,7 @@ public final class TapedCaller implements Caller {
     }
 
     @Override
-    public void chain(Duration deadline, Consumer<Caller> calls) {
+    public void chain(Duration deadline, Consumer<StoreCaller> calls) {
         throw cannotRecord();
     }
 

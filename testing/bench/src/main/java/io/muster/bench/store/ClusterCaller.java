@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ownNumbers set in the view for a named client's calls that are outside its program
  */
-record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbers) implements Caller {
+record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbers) implements StoreCaller {
     /** Far above any number that the program reaches. */
     private static final long FIRST_OWN_NUMBER = 1L << 40;
 
@@ -26,7 +26,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     }
 
     @Override
-    public Caller aside() {
+    public StoreCaller aside() {
         return named ? new ClusterCaller(muster, true, new AtomicLong(FIRST_OWN_NUMBER)) : this;
     }
 
@@ -105,7 +105,7 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     }
 
     @Override
-    public void chain(Duration deadline, Consumer<Caller> calls) {
+    public void chain(Duration deadline, Consumer<StoreCaller> calls) {
         muster.withDeadline(deadline).chainAsync(next -> {
             calls.accept(new ClusterCaller(next, true));
             return CompletableFuture.completedFuture(null);

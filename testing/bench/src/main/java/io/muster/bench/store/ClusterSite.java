@@ -1,6 +1,6 @@
 package io.muster.bench.store;
 
-import io.muster.bench.BenchOptions;
+import io.muster.bench.options.BenchOptions;
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
 import io.muster.client.Namespace;
@@ -70,12 +70,12 @@ public final class ClusterSite implements Site, AutoCloseable {
     }
 
     @Override
-    public Caller connect() {
+    public StoreCaller connect() {
         return new ClusterCaller(client().connect(), false);
     }
 
     @Override
-    public Caller connectAs(String name) {
+    public StoreCaller connectAs(String name) {
         return new ClusterCaller(client().clientName(name).connect(), true);
     }
 

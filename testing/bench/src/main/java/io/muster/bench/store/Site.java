@@ -5,9 +5,9 @@ import java.util.Map;
 /** The namespace that one run lives in. Thread-safe. */
 public interface Site {
     /** A new client with a generated id and its own connection. */
-    Caller connect();
+    StoreCaller connect();
 
-    Caller connectAs(String name);
+    StoreCaller connectAs(String name);
 
     /** How much each node that answers has logged since it started. */
     default Map<Integer, Long> logBytesWritten() {

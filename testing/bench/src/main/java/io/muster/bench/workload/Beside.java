@@ -3,30 +3,30 @@ package io.muster.bench.workload;
 import io.muster.bench.check.CheckedCounters;
 import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.commons.rng.UniformRandomProvider;
 
 /** Small calls on the workers' own connections, open loop: half add to a counter, and half read one. */
-final class Beside implements Workload {
+final class Beside implements BenchWorkload {
     private static final int COUNTERS = 1000;
 
-    private final Run run;
-    private final Supplier<List<Caller>> workers;
+    private final BenchRun run;
+    private final Supplier<List<StoreCaller>> workers;
     private final CheckedCounters counters;
     private final Driver driver;
     private long unsent;
 
-    Beside(Run run, Supplier<List<Caller>> workers) {
+    Beside(BenchRun run, Supplier<List<StoreCaller>> workers) {
         this.run = run;
         this.workers = workers;
         counters = new CheckedCounters("beside", COUNTERS, run.fleet().isAlone(), run.findings());
         driver = new OpenLoop(run, run.options().beside(), run.window().newMeter("beside_"), this::newTraffic);
     }
 
-    private Traffic newTraffic() {
+    private CallSource newTraffic() {
         UniformRandomProvider random = run.newRandom();
         return (caller, completion) -> {
             if (random.nextBoolean()) {
@@ -42,7 +42,7 @@ final class Beside implements Workload {
 
     @Override
     public void start() {
-        driver.start(workers.get().stream().map(Caller::aside).toList());
+        driver.start(workers.get().stream().map(StoreCaller::aside).toList());
     }
 
     @Override

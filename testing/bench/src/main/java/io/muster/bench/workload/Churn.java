@@ -2,9 +2,9 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.CheckedCounters;
 import io.muster.bench.check.Findings;
-import io.muster.bench.measure.Meter;
+import io.muster.bench.measure.LatencyMeter;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +18,7 @@ import org.apache.commons.rng.UniformRandomProvider;
  * Short-lived clients, each on a virtual thread: connect, add to counters drawn by Zipf, close. One in ten closes in the
  * middle of a call. That call adds to a counter of its own, so that a doubled one cannot hide behind a lost one.
  */
-final class Churn implements Workload {
+final class Churn implements BenchWorkload {
     private static final int CALLS = 20;
     private static final int ONE_VANISHES_IN = 10;
     private static final int MOST_CLIENTS = 10_000;
@@ -27,8 +27,8 @@ final class Churn implements Workload {
     /** Long enough for a failover, after which a relay sends its vanished clients' calls again. */
     private static final long SETTLE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private final Run run;
-    private final Meter meter;
+    private final BenchRun run;
+    private final LatencyMeter meter;
     private final CheckedCounters counters;
     private final Pacer pacer;
     private final LongAdder clients = new LongAdder();
@@ -37,7 +37,7 @@ final class Churn implements Workload {
     private long started;
     private long unsent;
 
-    Churn(Run run) {
+    Churn(BenchRun run) {
         this.run = run;
         meter = run.window().newMeter("");
         counters = new CheckedCounters("c", run.options().objects(), run.fleet().isAlone(), run.findings());
@@ -62,7 +62,7 @@ final class Churn implements Workload {
             if (number % ONE_VANISHES_IN == ONE_VANISHES_IN - 1) {
                 vanish("vanished/" + run.options().part() + "/" + number, dueNanos, random);
             } else {
-                try (Caller caller = connect()) {
+                try (StoreCaller caller = connect()) {
                     call(caller, CALLS, dueNanos, random);
                 }
             }
@@ -73,13 +73,13 @@ final class Churn implements Workload {
         }
     }
 
-    private Caller connect() {
+    private StoreCaller connect() {
         clients.increment();
         return run.site().connect();
     }
 
     /** The first call is timed from when the client was due, so it includes connecting. */
-    private void call(Caller caller, int count, long dueNanos, UniformRandomProvider random) {
+    private void call(StoreCaller caller, int count, long dueNanos, UniformRandomProvider random) {
         IntSupplier counter = Zipf.below(counters.size(), random);
         for (int call = 0; call < count; call++) {
             long startNanos = call == 0 ? dueNanos : System.nanoTime();
@@ -96,7 +96,7 @@ final class Churn implements Workload {
     }
 
     private void vanish(String counter, long dueNanos, UniformRandomProvider random) {
-        try (Caller caller = connect()) {
+        try (StoreCaller caller = connect()) {
             call(caller, random.nextInt(CALLS), dueNanos, random);
             caller.increment(counter);
             LockSupport.parkNanos(random.nextLong(MOST_LINGER_NANOS));
@@ -105,7 +105,7 @@ final class Churn implements Workload {
         while (System.nanoTime() - closedNanos < SETTLE_NANOS && !run.window().isOver()) {
             LockSupport.parkNanos(SETTLE_NANOS / 20);
         }
-        Caller auditor = run.fleet().caller();
+        StoreCaller auditor = run.fleet().caller();
         long applied = auditor.get(counter)
                 .thenCompose(value -> auditor.delete(counter).thenApply(_ -> value))
                 .join();

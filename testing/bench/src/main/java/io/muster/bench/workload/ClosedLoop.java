@@ -1,8 +1,8 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
-import io.muster.bench.measure.Meter;
-import io.muster.bench.store.Caller;
+import io.muster.bench.measure.LatencyMeter;
+import io.muster.bench.store.StoreCaller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -16,20 +16,20 @@ final class ClosedLoop implements Driver {
     /** A call can fail on the caller's stack, so going on at once could recurse without end. */
     private static final Executor AFTER_A_PAUSE = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
 
-    private final Run run;
-    private final Meter meter;
-    private final Supplier<Traffic> traffic;
+    private final BenchRun run;
+    private final LatencyMeter meter;
+    private final Supplier<CallSource> traffic;
     private final Semaphore stopped = new Semaphore(0);
     private int started;
 
-    ClosedLoop(Run run, Meter meter, Supplier<Traffic> traffic) {
+    ClosedLoop(BenchRun run, LatencyMeter meter, Supplier<CallSource> traffic) {
         this.run = run;
         this.meter = meter;
         this.traffic = traffic;
     }
 
     @Override
-    public void start(List<Caller> callers) {
+    public void start(List<StoreCaller> callers) {
         started = callers.size();
         callers.forEach(caller -> new Worker(caller).sendNext());
     }
@@ -41,11 +41,11 @@ final class ClosedLoop implements Driver {
     }
 
     private final class Worker implements Completion {
-        private final Caller caller;
-        private final Traffic own = traffic.get();
+        private final StoreCaller caller;
+        private final CallSource own = traffic.get();
         private long sentNanos;
 
-        Worker(Caller caller) {
+        Worker(StoreCaller caller) {
             this.caller = caller;
         }
 

@@ -1,8 +1,8 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Digest;
-import io.muster.bench.store.Caller;
 import io.muster.bench.store.Merger;
+import io.muster.bench.store.StoreCaller;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -61,12 +61,13 @@ final class DoubleHistograms implements HistogramPool {
     }
 
     @Override
-    public CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline) {
+    public CompletableFuture<Long> reduceToDigest(
+            StoreCaller caller, StoreCaller.Party party, int histogram, Duration deadline) {
         return HistogramPool.digested(caller.reduce(party, values[histogram], deadline), digest::ofBits);
     }
 
     @Override
-    public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
+    public CompletableFuture<Long> readDigest(StoreCaller caller, String map, String key) {
         return HistogramPool.digested(caller.readDoubles(map, key), digest::ofBits);
     }
 

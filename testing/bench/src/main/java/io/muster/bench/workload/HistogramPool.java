@@ -1,8 +1,8 @@
 package io.muster.bench.workload;
 
-import io.muster.bench.BenchOptions;
-import io.muster.bench.store.Caller;
+import io.muster.bench.options.BenchOptions;
 import io.muster.bench.store.Merger;
+import io.muster.bench.store.StoreCaller;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -37,10 +37,11 @@ interface HistogramPool {
 
     CompletableFuture<?> merge(Merger merger, String map, String key, int histogram);
 
-    CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline);
+    CompletableFuture<Long> reduceToDigest(
+            StoreCaller caller, StoreCaller.Party party, int histogram, Duration deadline);
 
     /** An absent key has the digest 0. */
-    CompletableFuture<Long> readDigest(Caller caller, String map, String key);
+    CompletableFuture<Long> readDigest(StoreCaller caller, String map, String key);
 
     long digestOf(@Nullable Object value);
 

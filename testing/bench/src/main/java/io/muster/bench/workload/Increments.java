@@ -1,7 +1,7 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.CheckedCounters;
-import io.muster.bench.check.Ledger;
+import io.muster.bench.check.WriteTally;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.apache.commons.rng.UniformRandomProvider;
@@ -10,13 +10,13 @@ import org.apache.commons.rng.UniformRandomProvider;
 final class Increments extends IndependentCalls {
     private final CheckedCounters counters;
 
-    Increments(Run run) {
+    Increments(BenchRun run) {
         super(run);
         counters = new CheckedCounters("c", run.options().objects(), run.fleet().isAlone(), run.findings());
     }
 
     @Override
-    Traffic newTraffic() {
+    CallSource newTraffic() {
         UniformRandomProvider random = run.newRandom();
         IntSupplier counter =
                 run.options().even() ? () -> random.nextInt(counters.size()) : Zipf.below(counters.size(), random);
@@ -24,7 +24,7 @@ final class Increments extends IndependentCalls {
     }
 
     @Override
-    List<Ledger> ledgers() {
+    List<WriteTally> ledgers() {
         return List.of(counters);
     }
 }

@@ -1,25 +1,25 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Findings;
-import io.muster.bench.check.Ledger;
+import io.muster.bench.check.WriteTally;
 import io.muster.bench.measure.Summary;
 import java.util.List;
 import java.util.Map;
 
 /** A workload in which no worker waits for another. */
-abstract class IndependentCalls implements Workload {
-    final Run run;
+abstract class IndependentCalls implements BenchWorkload {
+    final BenchRun run;
     private final Driver driver;
     private long unsent;
 
-    IndependentCalls(Run run) {
+    IndependentCalls(BenchRun run) {
         this.run = run;
         driver = Driver.forRate(run, this::newTraffic);
     }
 
-    abstract Traffic newTraffic();
+    abstract CallSource newTraffic();
 
-    abstract List<Ledger> ledgers();
+    abstract List<WriteTally> ledgers();
 
     @Override
     public void prepare() throws InterruptedException {
@@ -39,7 +39,7 @@ abstract class IndependentCalls implements Workload {
     @Override
     public void audit(Summary own) throws InterruptedException {
         own.add("unsent", unsent);
-        for (Ledger ledger : ledgers()) {
+        for (WriteTally ledger : ledgers()) {
             Sweep.audit(run, ledger, own);
         }
     }

@@ -1,9 +1,9 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
-import io.muster.bench.measure.Meter;
+import io.muster.bench.measure.LatencyMeter;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,8 +24,8 @@ final class Lockstep {
     /** A prime above any number of workers, so that multiplying their numbers by it shuffles them. */
     private static final long SHUFFLE = 2_654_435_761L;
 
-    private final Run run;
-    private final Meter meter;
+    private final BenchRun run;
+    private final LatencyMeter meter;
     private final int workers;
     private final AtomicInteger working;
     private final CompletableFuture<Boolean> endedInStep = new CompletableFuture<>();
@@ -34,7 +34,7 @@ final class Lockstep {
     private final LogGrowth logGrowth;
     private volatile long lastRound = Long.MAX_VALUE;
 
-    Lockstep(Run run) {
+    Lockstep(BenchRun run) {
         this.run = run;
         meter = run.window().newMeter("");
         workers = (int) run.fleet().share(run.options().workers()).count();
@@ -112,7 +112,7 @@ final class Lockstep {
             }
         }
 
-        void arrive(Caller caller, Runnable onRelease) {
+        void arrive(StoreCaller caller, Runnable onRelease) {
             long sentNanos = System.nanoTime();
             countArrival();
             caller.await("step", run.options().workers(), run.options().deadline())
@@ -147,7 +147,7 @@ final class Lockstep {
      * look when a round begins, so they have all seen it by the time that round opens.
      */
     private CompletableFuture<?> agreeOnLastRound(long round) {
-        Fleet fleet = run.fleet();
+        Parts fleet = run.fleet();
         if (lastRound == Long.MAX_VALUE && !fleet.leads()) {
             return fleet.caller().get(LAST_ROUND).thenAccept(last -> lastRound = last > 0 ? last : Long.MAX_VALUE);
         }

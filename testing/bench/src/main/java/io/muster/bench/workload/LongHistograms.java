@@ -2,8 +2,8 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Digest;
 import io.muster.bench.check.Digest.Sample;
-import io.muster.bench.store.Caller;
 import io.muster.bench.store.Merger;
+import io.muster.bench.store.StoreCaller;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,13 +35,14 @@ final class LongHistograms implements HistogramPool {
     }
 
     @Override
-    public CompletableFuture<Long> reduceToDigest(Caller caller, Caller.Party party, int histogram, Duration deadline) {
+    public CompletableFuture<Long> reduceToDigest(
+            StoreCaller caller, StoreCaller.Party party, int histogram, Duration deadline) {
         return HistogramPool.digested(
                 caller.reduce(party, samples.get(histogram).values(), deadline), digest::of);
     }
 
     @Override
-    public CompletableFuture<Long> readDigest(Caller caller, String map, String key) {
+    public CompletableFuture<Long> readDigest(StoreCaller caller, String map, String key) {
         return HistogramPool.digested(caller.read(map, key), digest::of);
     }
 

@@ -4,7 +4,7 @@ import io.muster.bench.check.CheckedCounters;
 import io.muster.bench.check.CheckedMaps;
 import io.muster.bench.check.Digest;
 import io.muster.bench.check.Digest.Sample;
-import io.muster.bench.check.Ledger;
+import io.muster.bench.check.WriteTally;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -29,7 +29,7 @@ final class Mix extends IndependentCalls {
     private final CheckedMaps maps;
     private final List<Sample> samples;
 
-    Mix(Run run) {
+    Mix(BenchRun run) {
         super(run);
         boolean alone = run.fleet().isAlone();
         Digest digest = new Digest(LONGS);
@@ -63,7 +63,7 @@ final class Mix extends IndependentCalls {
     }
 
     @Override
-    Traffic newTraffic() {
+    CallSource newTraffic() {
         UniformRandomProvider random = run.newRandom();
         IntSupplier counter = Zipf.below(counters.size(), random);
         IntSupplier map = Zipf.below(mapCount, random);
@@ -85,7 +85,7 @@ final class Mix extends IndependentCalls {
     }
 
     @Override
-    List<Ledger> ledgers() {
+    List<WriteTally> ledgers() {
         return List.of(hot, counters, maps);
     }
 }

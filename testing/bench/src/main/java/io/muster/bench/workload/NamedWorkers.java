@@ -2,25 +2,25 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
 /** This part's workers in a workload of rounds: named clients that checkpoint, unless they share connections. */
-abstract class NamedWorkers implements Workload {
+abstract class NamedWorkers implements BenchWorkload {
     private static final int CHECKPOINT_ROUNDS = 20;
 
-    final Run run;
+    final BenchRun run;
     final Lockstep lockstep;
     final HistogramPool pool;
 
     /** In the whole fleet. */
     final int[] numbers;
 
-    private List<Caller> callers = List.of();
+    private List<StoreCaller> callers = List.of();
 
-    NamedWorkers(Run run) {
+    NamedWorkers(BenchRun run) {
         this.run = run;
         lockstep = new Lockstep(run);
         pool = HistogramPool.draw(run.options(), ~run.fleet().seed());
@@ -40,12 +40,12 @@ abstract class NamedWorkers implements Workload {
     }
 
     /** Once it has been prepared. */
-    final List<Caller> callers() {
+    final List<StoreCaller> callers() {
         return callers.subList(0, numbers.length);
     }
 
     /** Checkpoints if that is due before the round, and then begins it. */
-    final void beginRound(Caller caller, long round, Runnable begin) {
+    final void beginRound(StoreCaller caller, long round, Runnable begin) {
         if (isNamed() && round % CHECKPOINT_ROUNDS == 0) {
             Completion completion = lockstep.then(begin);
             caller.checkpoint(round).whenComplete((_, failure) -> completion.completed(Long.BYTES, failure));

@@ -1,7 +1,7 @@
 package io.muster.bench.workload;
 
-import io.muster.bench.measure.Meter;
-import io.muster.bench.store.Caller;
+import io.muster.bench.measure.LatencyMeter;
+import io.muster.bench.store.StoreCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -14,13 +14,13 @@ final class OpenLoop implements Driver {
 
     private static final int MOST_UNANSWERED = 500_000;
 
-    private final Run run;
+    private final BenchRun run;
     private final int fleetRate;
-    private final Meter meter;
-    private final Supplier<Traffic> traffic;
+    private final LatencyMeter meter;
+    private final Supplier<CallSource> traffic;
     private final List<Pacer> pacers = new ArrayList<>();
 
-    OpenLoop(Run run, int fleetRate, Meter meter, Supplier<Traffic> traffic) {
+    OpenLoop(BenchRun run, int fleetRate, LatencyMeter meter, Supplier<CallSource> traffic) {
         this.run = run;
         this.fleetRate = fleetRate;
         this.meter = meter;
@@ -28,20 +28,20 @@ final class OpenLoop implements Driver {
     }
 
     @Override
-    public void start(List<Caller> callers) {
+    public void start(List<StoreCaller> callers) {
         double rate = (double) fleetRate / run.options().parts();
         int mostPacers = Math.ceilDiv(3 * Runtime.getRuntime().availableProcessors(), 4); // The rest is for replies.
         int count = Math.clamp((long) Math.ceil(rate / CALLS_PER_SECOND_PER_PACER), 1, mostPacers);
         for (int i = 0; i < count; i++) {
             Pacer pacer = new Pacer(run.window(), rate / count, MOST_UNANSWERED / count);
-            Traffic own = traffic.get();
+            CallSource own = traffic.get();
             UniformRandomProvider random = run.newRandom();
             pacers.add(pacer);
             pacer.start((double) i / count, due -> send(pacer, own, callers.get(random.nextInt(callers.size())), due));
         }
     }
 
-    private void send(Pacer pacer, Traffic own, Caller caller, long dueNanos) {
+    private void send(Pacer pacer, CallSource own, StoreCaller caller, long dueNanos) {
         own.sendNext(caller, (payloadBytes, failure) -> {
             if (failure == null) {
                 meter.record(dueNanos, payloadBytes);

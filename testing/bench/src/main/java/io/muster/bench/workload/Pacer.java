@@ -1,6 +1,6 @@
 package io.muster.bench.workload;
 
-import io.muster.bench.measure.Window;
+import io.muster.bench.measure.MeasuredTime;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -17,14 +17,14 @@ final class Pacer {
     /** Waking costs more than a call, so a quick pacer starts several at a time. Their wait counts as latency. */
     private static final long LEAST_SLEEP_NANOS = 150_000;
 
-    private final Window window;
+    private final MeasuredTime window;
     private final double intervalNanos;
     private final int mostUnfinished;
     private final Semaphore room;
     private final Semaphore stopped = new Semaphore(0);
     private long skipped;
 
-    Pacer(Window window, double perSecond, int mostUnfinished) {
+    Pacer(MeasuredTime window, double perSecond, int mostUnfinished) {
         this.window = window;
         this.mostUnfinished = mostUnfinished;
         intervalNanos = 1e9 / perSecond;

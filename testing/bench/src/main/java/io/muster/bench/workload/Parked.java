@@ -2,7 +2,7 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Findings;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,21 +11,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Parties that wait at one barrier, on the workers' connections, from before the load starts until it has ended. */
-final class Parked implements Workload {
-    private final Run run;
+final class Parked implements BenchWorkload {
+    private final BenchRun run;
     private final List<CompletableFuture<Long>> waits = new ArrayList<>();
 
-    Parked(Run run) {
+    Parked(BenchRun run) {
         this.run = run;
     }
 
     @Override
     public void prepare() {
-        List<Caller> workers = run.workers();
+        List<StoreCaller> workers = run.workers();
         run.fleet().share(run.options().parked()).forEach(party -> arrive(workers.get(party % workers.size())));
     }
 
-    private void arrive(Caller caller) {
+    private void arrive(StoreCaller caller) {
         waits.add(
                 caller.await("parked", run.options().parked() + 1, run.options().lifetime()));
     }

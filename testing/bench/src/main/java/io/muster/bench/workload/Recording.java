@@ -19,17 +19,17 @@ import java.util.stream.IntStream;
  * Checks the record of every call by the fault suite's rules. Unlike the checks made on the way, these compare calls of
  * different parts. The parts swap their tapes through the store, so that each judges a share of the objects.
  */
-final class Recording implements Workload {
+final class Recording implements BenchWorkload {
     private static final int MEETINGS = 50;
     private static final int PARTS_AT_ONCE = 4;
 
-    private final Run run;
-    private final Fleet fleet;
+    private final BenchRun run;
+    private final Parts fleet;
     private final Tape tape;
     private final List<Sighting> starts;
 
     /** Make it before the first call, and audit it after the last. */
-    Recording(Run run, Tape tape) {
+    Recording(BenchRun run, Tape tape) {
         this.run = run;
         this.tape = tape;
         fleet = run.fleet();

@@ -3,9 +3,9 @@ package io.muster.bench.workload;
 import io.muster.bench.check.Balance;
 import io.muster.bench.check.Completion;
 import io.muster.bench.check.Findings;
-import io.muster.bench.check.Ledger;
+import io.muster.bench.check.WriteTally;
 import io.muster.bench.measure.Summary;
-import io.muster.bench.store.Caller;
+import io.muster.bench.store.StoreCaller;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -24,14 +24,14 @@ final class Sweep {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     interface Step {
-        void send(Caller caller, int item, Completion completion);
+        void send(StoreCaller caller, int item, Completion completion);
     }
 
     private Sweep() {}
 
     /** Stops at the first failed call, and returns whether there was none. */
-    static boolean over(Run run, String activity, int[] items, Step step) throws InterruptedException {
-        List<Caller> callers = run.sweepers();
+    static boolean over(BenchRun run, String activity, int[] items, Step step) throws InterruptedException {
+        List<StoreCaller> callers = run.sweepers();
         Semaphore room = new Semaphore(MOST_UNANSWERED);
         AtomicBoolean failed = new AtomicBoolean();
         Completion completion = (_, failure) -> {
@@ -45,7 +45,7 @@ final class Sweep {
         for (int from = 0; from < items.length && !failed.get(); from += BURST) {
             int to = Math.min(from + BURST, items.length);
             room.acquire(to - from);
-            Caller caller = callers.get(from / BURST % callers.size());
+            StoreCaller caller = callers.get(from / BURST % callers.size());
             for (int i = from; i < to; i++) {
                 step.send(caller, items[i], completion);
             }
@@ -59,8 +59,8 @@ final class Sweep {
     }
 
     /** A part of a fleet cannot know what the others wrote, so it reads its share of all cells. */
-    static void audit(Run run, Ledger ledger, Summary own) throws InterruptedException {
-        Fleet fleet = run.fleet();
+    static void audit(BenchRun run, WriteTally ledger, Summary own) throws InterruptedException {
+        Parts fleet = run.fleet();
         int[] cells = fleet.share(ledger.size())
                 .filter(cell -> !fleet.isAlone() || ledger.wasWritten(cell))
                 .toArray();
@@ -71,7 +71,7 @@ final class Sweep {
         }
     }
 
-    static void checkBalance(Ledger ledger, Summary fleet, Findings verdict) {
+    static void checkBalance(WriteTally ledger, Summary fleet, Findings verdict) {
         if (fleet.sum(INCOMPLETE) == 0) {
             Balance.check(fleet, ledger.name(0), verdict);
         }

@@ -1,14 +1,14 @@
 package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
-import io.muster.bench.store.Caller;
 import io.muster.bench.store.Merger;
+import io.muster.bench.store.StoreCaller;
 import io.muster.bench.workload.Lockstep.Round;
 import java.util.concurrent.CompletableFuture;
 
 /** The main job written with tasks: a set for each round with one task for each worker, and then the same read. */
-final class TaskRounds extends Rounds {
-    TaskRounds(Run run) {
+final class TaskRounds extends RoundWorkload {
+    TaskRounds(BenchRun run) {
         super(run);
     }
 
@@ -59,7 +59,7 @@ final class TaskRounds extends Rounds {
 
     /** Others may do a slow worker's task. Once they have finished the next round too, they merge into its key again. */
     @Override
-    CompletableFuture<Boolean> mayHaveBeenOvertaken(Caller reader, long round) {
+    CompletableFuture<Boolean> mayHaveBeenOvertaken(StoreCaller reader, long round) {
         return reader.areTasksDone(nameOf(round + 1), run.options().workers());
     }
 

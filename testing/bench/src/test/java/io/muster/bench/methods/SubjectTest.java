@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.bench.check.Findings;
+import io.muster.bench.measure.Row;
 import io.muster.bench.methods.Subject.Sheet;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.muster.bench.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.bench.measure.Window;
+import io.muster.bench.measure.MeasuredTime;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ class PacerTest {
 
     @Test
     void tasksHeldUpByAStallKeepTheirIntendedTimes() throws InterruptedException {
-        Window window = new Window(new PrintWriter(Writer.nullWriter()), false);
+        MeasuredTime window = new MeasuredTime(new PrintWriter(Writer.nullWriter()), false);
         Pacer pacer = new Pacer(window, 1e9 / INTERVAL_NANOS, 1);
         List<Long> due = new ArrayList<>();
         pacer.start(0, dueNanos -> {

@@ -3,6 +3,7 @@ package io.muster.faults.check;
 import static java.util.Comparator.comparingLong;
 
 import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Shape;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

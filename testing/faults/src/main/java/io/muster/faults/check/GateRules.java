@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** What must hold of the exchanges with one {@link Shape#GATE}. A party's Nth arrival belongs to round N. */
+/** What must hold of the exchanges with one {@code Shape.GATE}. A party's Nth arrival belongs to round N. */
 final class GateRules {
     private GateRules() {}
 

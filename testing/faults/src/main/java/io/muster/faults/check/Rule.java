@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Shape;
 import io.muster.simulation.check.Attempt;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;

@@ -12,7 +12,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A read of a {@link Shape#SUMS} must hold every merge that was answered before it was sent, and no more than those
+ * A read of a {@code Shape.SUMS} must hold every merge that was answered before it was sent, and no more than those
  * sent before its answer. After a barrier the two are the same, so the total is checked exactly.
  */
 final class SumRules {

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** What must hold of the exchanges with one {@link Shape#TALLY}. Each rule returns its first breach. */
+/** What must hold of the exchanges with one {@code Shape.TALLY}. Each rule returns its first breach. */
 final class TallyRules {
     private TallyRules() {}
 

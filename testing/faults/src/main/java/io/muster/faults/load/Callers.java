@@ -1,6 +1,6 @@
 package io.muster.faults.load;
 
-import io.muster.faults.record.Caller;
+import io.muster.faults.record.RecordingCaller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,8 +12,8 @@ public final class Callers {
     private Callers() {}
 
     /** Makes callers by number, and returns once all are connected. */
-    public static List<Caller> connect(int count, IntFunction<Caller> make) {
-        List<Caller> callers = new ArrayList<>();
+    public static List<RecordingCaller> connect(int count, IntFunction<RecordingCaller> make) {
+        List<RecordingCaller> callers = new ArrayList<>();
         while (callers.size() < count) {
             List<CompletableFuture<Void>> connecting = new ArrayList<>();
             while (callers.size() < count && connecting.size() < CONNECTING_AT_ONCE) {

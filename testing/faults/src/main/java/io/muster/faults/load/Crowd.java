@@ -1,9 +1,9 @@
 package io.muster.faults.load;
 
-import io.muster.faults.check.Shape;
-import io.muster.faults.record.Caller;
 import io.muster.faults.record.Exchange;
-import io.muster.simulation.model.Request;
+import io.muster.faults.record.RecordingCaller;
+import io.muster.faults.record.Shape;
+import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Parties, each with its own connection, at one barrier that the last of them keeps shut for as long as we like. */
 public final class Crowd {
-    private final List<Caller> parties;
-    private final Request arrival;
+    private final List<RecordingCaller> parties;
+    private final ModelRequest arrival;
     private final List<CompletableFuture<Exchange>> arrivals = new ArrayList<>();
 
-    public Crowd(String gate, List<Caller> parties) {
+    public Crowd(String gate, List<RecordingCaller> parties) {
         this.parties = parties;
         arrival = Shape.arrive(gate, parties.size());
     }

@@ -6,7 +6,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
 import io.muster.server.net.Address;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
@@ -21,7 +21,7 @@ public final class DeafClients implements Load {
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-    public DeafClients(List<String> nodes, int clients, long namespace, Request read) {
+    public DeafClients(List<String> nodes, int clients, long namespace, ModelRequest read) {
         byte[] reads = frames(namespace, read);
         for (int i = 0; i < clients; i++) {
             Address node = Address.parse(nodes.get(i % nodes.size()));
@@ -59,7 +59,7 @@ public final class DeafClients implements Load {
         return out.toArray();
     }
 
-    private static byte[] frames(long namespace, Request read) {
+    private static byte[] frames(long namespace, ModelRequest read) {
         ByteWriter out = new ByteWriter();
         for (int id = 0; id < READS_PER_WRITE; id++) {
             int begun = Frames.begin(out, Frames.CALL);

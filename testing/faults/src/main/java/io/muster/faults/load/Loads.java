@@ -1,11 +1,11 @@
 package io.muster.faults.load;
 
-import io.muster.faults.check.Shape;
-import io.muster.faults.record.Caller;
 import io.muster.faults.record.Exchange;
 import io.muster.faults.record.Recorder;
+import io.muster.faults.record.RecordingCaller;
+import io.muster.faults.record.Shape;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,16 +24,16 @@ public final class Loads {
 
     /** Something for every rule: tallies at the given rate, random calls to six types, and two training runs. */
     public static Load mixed(Recorder recorder, int connections, double perSecond, Dice dice) {
-        List<Caller> callers = Callers.connect(connections, number -> recorder.caller("caller-" + number));
-        List<Request> hot = List.of(Shape.increment(HOT), Shape.increment(HOT), Shape.count(HOT));
+        List<RecordingCaller> callers = Callers.connect(connections, number -> recorder.caller("caller-" + number));
+        List<ModelRequest> hot = List.of(Shape.increment(HOT), Shape.increment(HOT), Shape.count(HOT));
         List<Load> parts = new ArrayList<>();
         parts.add(new Paced(callers, hot, perSecond / 2, dice.split()));
         parts.add(new Paced(callers, Paced.spreadOverTallies(), perSecond / 2, dice.split()));
         for (int table = 0; table < TABLES; table++) {
-            parts.add(new Table(recorder, "table-" + table, dice.split()));
+            parts.add(new RandomCallers(recorder, "table-" + table, dice.split()));
         }
-        parts.add(new Training(recorder, WORKERS));
-        parts.add(Training.chained(recorder, CHAINING_WORKERS));
+        parts.add(new TrainingLoad(recorder, WORKERS));
+        parts.add(TrainingLoad.chained(recorder, CHAINING_WORKERS));
         return () -> {
             for (Load part : parts) {
                 part.finish();
@@ -43,7 +43,7 @@ public final class Loads {
 
     /** Reads every object in the record once more, so that a loss shows however long ago its last use was. */
     public static List<Exchange> sweep(Recorder recorder) {
-        try (Caller sweeper = recorder.caller("sweeper")) {
+        try (RecordingCaller sweeper = recorder.caller("sweeper")) {
             return recorder.exchanges().stream()
                     .map(Exchange::request)
                     .map(Shape::lookAfter)

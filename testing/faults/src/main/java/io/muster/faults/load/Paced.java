@@ -1,9 +1,9 @@
 package io.muster.faults.load;
 
-import io.muster.faults.check.Shape;
-import io.muster.faults.record.Caller;
+import io.muster.faults.record.RecordingCaller;
+import io.muster.faults.record.Shape;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -19,7 +19,7 @@ public final class Paced implements Load {
     private final Thread pacer;
     private volatile boolean finishing;
 
-    public Paced(List<Caller> callers, List<Request> requests, double perSecond, Dice dice) {
+    public Paced(List<RecordingCaller> callers, List<ModelRequest> requests, double perSecond, Dice dice) {
         pacer = Thread.ofPlatform().daemon().name("pacer").start(() -> {
             long start = System.nanoTime();
             for (long sent = 0; !finishing; ) {
@@ -35,7 +35,7 @@ public final class Paced implements Load {
     }
 
     /** Two increments for each read, over enough tallies to reach nearly every group of a small cluster. */
-    public static List<Request> spreadOverTallies() {
+    public static List<ModelRequest> spreadOverTallies() {
         return IntStream.range(0, 48)
                 .mapToObj(Integer::toString)
                 .flatMap(tally -> Stream.of(Shape.increment(tally), Shape.increment(tally), Shape.count(tally)))

@@ -1,8 +1,8 @@
 package io.muster.faults.load;
 
 import io.muster.client.Muster;
-import io.muster.faults.record.Caller;
 import io.muster.faults.record.Recorder;
+import io.muster.faults.record.RecordingCaller;
 import io.muster.simulation.kernel.Dice;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ public final class SignedWaves implements Load {
     private static final int LENGTH = 512;
     private static final long PAUSE_NANOS = 50_000_000;
 
-    private final List<Caller> callers;
+    private final List<RecordingCaller> callers;
     private final List<Terms> kinds;
     private final List<String> wrongWaves = new ArrayList<>();
     private final Thread thread;

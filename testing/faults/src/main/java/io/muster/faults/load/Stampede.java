@@ -3,10 +3,10 @@ package io.muster.faults.load;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.muster.faults.check.Shape;
-import io.muster.faults.record.Caller;
 import io.muster.faults.record.Exchange;
 import io.muster.faults.record.Recorder;
+import io.muster.faults.record.RecordingCaller;
+import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.Vector;
@@ -31,8 +31,8 @@ public final class Stampede implements Load {
     private static final long PAUSE_NANOS = 20_000_000;
 
     private final Dice dice;
-    private final Caller reader;
-    private final List<Caller> callers;
+    private final RecordingCaller reader;
+    private final List<RecordingCaller> callers;
     private final List<Vector> vectors;
     private final List<String> wrongWaves = new ArrayList<>();
     private final Thread thread;

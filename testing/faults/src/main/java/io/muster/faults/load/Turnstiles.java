@@ -2,9 +2,9 @@ package io.muster.faults.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.muster.faults.check.Shape;
 import io.muster.faults.record.Recorder;
-import io.muster.simulation.model.Request;
+import io.muster.faults.record.Shape;
+import io.muster.simulation.model.ModelRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -34,9 +34,9 @@ public final class Turnstiles {
     }
 
     /** One for each of a family of objects, which reaches nearly every group of a small cluster. */
-    public static List<Request> toEach(String family, String method) {
+    public static List<ModelRequest> toEach(String family, String method) {
         return IntStream.range(0, OBJECTS)
-                .mapToObj(number -> Request.of(
+                .mapToObj(number -> ModelRequest.of(
                         Turnstile.TYPE, Shape.count(family + "-" + number).name(), method))
                 .map(request -> request.isWait()
                         ? request.withWaitLimit(

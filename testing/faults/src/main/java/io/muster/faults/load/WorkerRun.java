@@ -1,13 +1,13 @@
 package io.muster.faults.load;
 
 import io.muster.client.MusterException;
-import io.muster.faults.check.Shape;
-import io.muster.faults.record.Caller;
 import io.muster.faults.record.Exchange;
 import io.muster.faults.record.Recorder;
+import io.muster.faults.record.RecordingCaller;
+import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -31,14 +31,14 @@ public final class WorkerRun {
     private static final long THINKING_NANOS = 10_000_000;
     private static final Set<Status> WORTH_REPEATING = EnumSet.of(Status.NO_ANSWER, Status.NOT_SENT, Status.NO_ROOM);
 
-    private final Training job;
+    private final TrainingLoad job;
     private final int number;
-    private final Caller caller;
+    private final RecordingCaller caller;
     private volatile CompletableFuture<?> thaw = CompletableFuture.completedFuture(null);
     private volatile boolean killed;
     private int latestRound = -1;
 
-    WorkerRun(Training job, Recorder recorder, int number) {
+    WorkerRun(TrainingLoad job, Recorder recorder, int number) {
         this.job = job;
         this.number = number;
         String name = job.nameOf("worker-" + number);
@@ -101,25 +101,25 @@ public final class WorkerRun {
         LockSupport.parkNanos(THINKING_NANOS);
         String stats = job.nameOf("stats-" + round % 5);
         if (ThreadLocalRandom.current().nextInt(ROUNDS_PER_PEEK) == 0) { // So runs of one worker differ in their reads.
-            Request peek = Shape.total(stats, "round-" + round);
+            ModelRequest peek = Shape.total(stats, "round-" + round);
             insist(() -> resultOf(caller.send(peek, round + "/peek").join()));
         }
-        List<Request> rest = List.of(
+        List<ModelRequest> rest = List.of(
                 Shape.merge(stats, "round-" + round, histogram(tree)),
                 round % 2 == 0
                         ? Shape.arrive(job.nameOf("anonymous"), job.workers())
                         : Shape.arrive(job.nameOf("numbered"), job.workers(), number, round / 2),
                 Shape.total(stats, "round-" + round));
-        if (job.style() == Training.Style.ONE_BY_ONE) {
+        if (job.style() == TrainingLoad.Style.ONE_BY_ONE) {
             rest.forEach(request -> call(round, request));
-        } else if (job.style() == Training.Style.LARGE) {
-            List<Request> withSecondMerge = new ArrayList<>(rest);
+        } else if (job.style() == TrainingLoad.Style.LARGE) {
+            List<ModelRequest> withSecondMerge = new ArrayList<>(rest);
             withSecondMerge.addFirst(Shape.merge(job.nameOf("copies-" + round % 3), "round-" + round, histogram(tree)));
             checkTotal(round, chain(round, withSecondMerge, 2));
         } else {
             checkTotal(round, chain(round, rest, 0));
         }
-        if (job.style() == Training.Style.LARGE) {
+        if (job.style() == TrainingLoad.Style.LARGE) {
             breakAChain(round);
         }
     }
@@ -128,16 +128,16 @@ public final class WorkerRun {
      * rounds it is met side by side with the call before it. */
     private void breakAChain(int round) {
         String obstacle = "obstacle-" + number + "-" + round;
-        List<Request> requests = List.of(
+        List<ModelRequest> requests = List.of(
                 Shape.increment("before-a-failure"),
-                Request.of("latch", obstacle, "count-down"),
+                ModelRequest.of("latch", obstacle, "count-down"),
                 Shape.increment(AFTER_A_FAILURE));
         insist(() -> {
             Exchange last = caller.chain(requests, round % 2 == 0 ? 0 : 2, request -> round + "/" + request.name())
                     .getLast();
             return last.result().status() == Status.FAILED ? last.result() : resultOf(last);
         });
-        call(round, Request.of("latch", obstacle, "init", 1));
+        call(round, ModelRequest.of("latch", obstacle, "init", 1));
     }
 
     private Vector histogram(long tree) {
@@ -147,7 +147,7 @@ public final class WorkerRun {
     }
 
     /** In the record a chain's calls overlap, so it alone would not show an arrival that came before its merge. */
-    private void checkTotal(int round, Result total) {
+    private void checkTotal(int round, ModelResult total) {
         Vector right = LongStream.rangeClosed(1, job.workers())
                 .mapToObj(place -> histogram((long) round * job.workers() + place))
                 .reduce((left, more) -> left.combine(more, Long::sum))
@@ -166,20 +166,20 @@ public final class WorkerRun {
         });
     }
 
-    private Result call(int round, Request request) {
+    private ModelResult call(int round, ModelRequest request) {
         return insist(() -> resultOf(caller.send(request, step(round, request)).join()));
     }
 
-    private Result chain(int round, List<Request> requests, int sideBySide) {
+    private ModelResult chain(int round, List<ModelRequest> requests, int sideBySide) {
         return insist(() -> resultOf(caller.chain(requests, sideBySide, request -> step(round, request))
                 .getLast()));
     }
 
-    private static String step(int round, Request request) {
+    private static String step(int round, ModelRequest request) {
         return round + "/" + request.method() + "/" + request.name();
     }
 
-    private static Result resultOf(Exchange exchange) {
+    private static ModelResult resultOf(Exchange exchange) {
         if (!exchange.isOk()) {
             throw new Stopped(exchange.result().status(), exchange.toString());
         }

@@ -1,10 +1,9 @@
 package io.muster.faults.record;
 
 import io.muster.client.MusterException;
-import io.muster.faults.check.Shape;
 import io.muster.protocol.Status;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -21,21 +20,21 @@ public record Exchange(
         String caller,
         boolean probe,
         @Nullable String identity,
-        Request request,
+        ModelRequest request,
         long sent,
         long answered,
-        Result result) {
+        ModelResult result) {
     private static final Set<Status> OBJECTS_ANSWERS =
             EnumSet.of(Status.OK, Status.FAILED, Status.WAIT_LIMIT, Status.DELETED, Status.ABORTED);
 
     /** What a future of the client library ended with. The rules take a call that did not happen at its word. */
-    public static Result resultOf(@Nullable Object value, @Nullable Throwable failure, boolean namedArrival) {
+    public static ModelResult resultOf(@Nullable Object value, @Nullable Throwable failure, boolean namedArrival) {
         return switch (failure) {
-            case null -> Result.ok(value);
+            case null -> ModelResult.ok(value);
             case CompletionException wrapper
             when wrapper.getCause() != null -> resultOf(value, wrapper.getCause(), namedArrival);
-            case MusterException refusal -> Result.of(refusal, namedArrival);
-            default -> Result.NO_ANSWER;
+            case MusterException refusal -> ModelResult.of(refusal, namedArrival);
+            default -> ModelResult.NO_ANSWER;
         };
     }
 

@@ -17,7 +17,7 @@ public final class Recorder implements AutoCloseable {
 
     private final Supplier<Muster.Builder> clients;
     private final long origin = System.nanoTime();
-    private final Queue<Caller> callers = new ConcurrentLinkedQueue<>();
+    private final Queue<RecordingCaller> callers = new ConcurrentLinkedQueue<>();
     private final Queue<Exchange> exchanges = new ConcurrentLinkedQueue<>();
     private final LongAdder begun = new LongAdder();
     private final LongAdder ended = new LongAdder();
@@ -28,12 +28,12 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** A client with default settings, all of whose calls should be answered. */
-    public Caller caller(String name) {
+    public RecordingCaller caller(String name) {
         return caller(name, false, UnaryOperator.identity());
     }
 
-    public Caller caller(String name, boolean probe, UnaryOperator<Muster.Builder> settings) {
-        Caller caller = new Caller(
+    public RecordingCaller caller(String name, boolean probe, UnaryOperator<Muster.Builder> settings) {
+        RecordingCaller caller = new RecordingCaller(
                 this,
                 name,
                 probe,
@@ -43,7 +43,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** A probe that talks to one node, whatever becomes of it. */
-    public Caller pinnedTo(String address) {
+    public RecordingCaller pinnedTo(String address) {
         return caller(
                 "pinned to " + address,
                 true,
@@ -63,7 +63,7 @@ public final class Recorder implements AutoCloseable {
     /** Closes every caller, and returns once the calls that were under way are in the record as unanswered. */
     @Override
     public void close() {
-        for (Caller caller = callers.poll(); caller != null; caller = callers.poll()) {
+        for (RecordingCaller caller = callers.poll(); caller != null; caller = callers.poll()) {
             caller.close();
         }
         while (ended.sum() < begun.sum()) {

@@ -11,9 +11,10 @@ import static io.muster.faults.check.Rule.SAME_ROUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.faults.record.Exchange;
+import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +25,11 @@ import org.junit.jupiter.api.Test;
 
 /** Each rule accepts an honest record, and catches a doctored one. */
 class RuleTest {
-    private static final Request ADD = Shape.increment("trees");
-    private static final Request GET = Shape.count("trees");
-    private static final Request ARRIVE = Shape.arrive("step", 2);
-    private static final Request MERGE = Shape.merge("stats", "root", Vector.of(1, 10));
-    private static final Request TOTAL = Shape.total("stats", "root");
+    private static final ModelRequest ADD = Shape.increment("trees");
+    private static final ModelRequest GET = Shape.count("trees");
+    private static final ModelRequest ARRIVE = Shape.arrive("step", 2);
+    private static final ModelRequest MERGE = Shape.merge("stats", "root", Vector.of(1, 10));
+    private static final ModelRequest TOTAL = Shape.total("stats", "root");
 
     @Test
     void overlappingIncrementsMayTakeEitherOrder() {
@@ -37,18 +38,18 @@ class RuleTest {
     }
 
     @Test
-    void f1_aValueHandedOutTwiceIsCaught() {
+    void aValueHandedOutTwiceIsCaught() {
         assertThat(broken(call(0, 9, ADD, 1), call(1, 8, ADD, 1))).containsExactly(NO_VALUE_TWICE);
     }
 
     @Test
-    void e1_anIncrementThatRanTwiceIsCaught() {
+    void anIncrementThatRanTwiceIsCaught() {
         assertThat(broken(call(0, 1, ADD, 1), call(2, 3, ADD, 3))).containsExactly(NO_VALUE_SKIPPED);
         assertThat(broken(call(0, 1, ADD, 1), call(2, 3, GET, 2))).containsExactly(NO_VALUE_SKIPPED);
     }
 
     @Test
-    void e4_onlyAnUnknownOutcomeExplainsAGap() {
+    void onlyAnUnknownOutcomeExplainsAGap() {
         assertThat(broken(call(0, 1, ADD, Status.NO_ANSWER), call(2, 3, ADD, 2)))
                 .isEmpty();
         assertThat(broken(call(0, 1, ADD, Status.NO_ANSWER), call(2, 3, ADD, 1), call(4, 5, GET, 2)))
@@ -57,19 +58,19 @@ class RuleTest {
     }
 
     @Test
-    void r1_aStaleReadIsCaught() {
+    void aStaleReadIsCaught() {
         assertThat(broken(call(0, 1, ADD, 1), call(2, 3, GET, 0))).containsExactly(NOTHING_STALE);
         assertThat(broken(call(0, 9, ADD, 1), call(1, 2, GET, 1), call(3, 4, GET, 0)))
                 .containsExactly(NOTHING_STALE);
     }
 
     @Test
-    void d1_aLostIncrementIsCaught() {
+    void aLostIncrementIsCaught() {
         assertThat(broken(call(0, 1, ADD, 1), call(2, 3, ADD, 1))).containsExactly(NO_VALUE_TWICE, NOTHING_STALE);
     }
 
     @Test
-    void s1_aRerunCountsOnceAndMustGetTheOriginalResult() {
+    void aRerunCountsOnceAndMustGetTheOriginalResult() {
         assertThat(broken(step(0, 1, ADD, 1), call(2, 3, ADD, 2), step(4, 5, ADD, 1)))
                 .isEmpty();
         assertThat(broken(step(0, 1, ADD, 1), step(4, 5, ADD, 2))).containsExactly(SAME_RESULT);
@@ -78,7 +79,7 @@ class RuleTest {
     }
 
     @Test
-    void b3_aReleaseBeforeTheLastArrivalIsCaught() {
+    void aReleaseBeforeTheLastArrivalIsCaught() {
         assertThat(broken(by("ada", 0, 5, ARRIVE, 0), by("bob", 3, 4, ARRIVE, 0)))
                 .isEmpty();
         assertThat(broken(by("ada", 0, 2, ARRIVE, 0), by("bob", 3, 4, ARRIVE, 0)))
@@ -86,13 +87,13 @@ class RuleTest {
     }
 
     @Test
-    void b1_aRerunIsNotASecondParty() {
+    void aRerunIsNotASecondParty() {
         assertThat(broken(step(0, 1, ARRIVE, Status.NO_ANSWER), step(2, 3, ARRIVE, 0)))
                 .containsExactly(NO_EARLY_RELEASE);
     }
 
     @Test
-    void b2_partiesOfOneRoundMustSeeItsNumber() {
+    void partiesOfOneRoundMustSeeItsNumber() {
         assertThat(broken(by("ada", 0, 5, ARRIVE, 0), by("bob", 3, 4, ARRIVE, 1)))
                 .containsExactly(SAME_ROUND);
     }
@@ -114,8 +115,8 @@ class RuleTest {
 
     @Test
     void aQueueItemTakenTwiceIsCaught() {
-        Exchange put = call(0, 1, Request.of("queue", "jobs", "put", 7), 1);
-        Request poll = Request.of("queue", "jobs", "poll");
+        Exchange put = call(0, 1, ModelRequest.of("queue", "jobs", "put", 7), 1);
+        ModelRequest poll = ModelRequest.of("queue", "jobs", "poll");
         assertThat(broken(put, call(2, 5, poll, null), call(3, 4, poll, 7))).isEmpty();
         assertThat(broken(put, call(2, 5, poll, 7), call(3, 4, poll, 7))).containsExactly(LINEARIZABLE);
     }
@@ -159,19 +160,19 @@ class RuleTest {
                 .toList();
     }
 
-    private static Exchange call(long sent, long answered, Request request, Object outcome) {
+    private static Exchange call(long sent, long answered, ModelRequest request, Object outcome) {
         return by("someone", sent, answered, request, outcome);
     }
 
-    private static Exchange by(String caller, long sent, long answered, Request request, Object outcome) {
+    private static Exchange by(String caller, long sent, long answered, ModelRequest request, Object outcome) {
         return new Exchange(caller, false, null, request, sent, answered, result(outcome));
     }
 
-    private static Exchange step(long sent, long answered, Request request, Object outcome) {
+    private static Exchange step(long sent, long answered, ModelRequest request, Object outcome) {
         return new Exchange("worker-1", true, "worker-1/step", request, sent, answered, result(outcome));
     }
 
-    private static Result result(Object outcome) {
-        return outcome instanceof Status status ? Result.error(status) : Result.ok(outcome);
+    private static ModelResult result(Object outcome) {
+        return outcome instanceof Status status ? ModelResult.error(status) : ModelResult.ok(outcome);
     }
 }

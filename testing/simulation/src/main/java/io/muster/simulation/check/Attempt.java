@@ -1,21 +1,21 @@
 package io.muster.simulation.check;
 
 import io.muster.protocol.Status;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import org.jspecify.annotations.Nullable;
 
 /** One use of the client library: a request and what came back. The library's own retries are inside it. */
 public final class Attempt {
     final String caller;
-    final Request request;
+    final ModelRequest request;
     final long sent;
-    long answered = Call.NEVER;
+    long answered = ObservedCall.NEVER;
 
     @Nullable
-    Result result;
+    ModelResult result;
 
-    Attempt(String caller, Request request, long sent) {
+    Attempt(String caller, ModelRequest request, long sent) {
         this.caller = caller;
         this.request = request;
         this.sent = sent;
@@ -48,6 +48,6 @@ public final class Attempt {
 
     @Override
     public String toString() {
-        return new Call(caller, request, sent, answered, result).toString();
+        return new ObservedCall(caller, request, sent, answered, result).toString();
     }
 }

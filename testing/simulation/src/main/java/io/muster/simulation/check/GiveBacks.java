@@ -4,7 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Values;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.Set;
 /** A closing client puts back the items that nobody collected. No caller makes those calls, so they are read off the wire. */
 public final class GiveBacks {
     private final History history;
-    private final Map<String, Set<Request>> byClosedClient = new HashMap<>();
+    private final Map<String, Set<ModelRequest>> byClosedClient = new HashMap<>();
 
     GiveBacks(History history) {
         this.history = history;
@@ -25,7 +25,7 @@ public final class GiveBacks {
 
     /** Items differ, so an equal put is a copy. */
     public void sent(String client, byte[] frame) {
-        Set<Request> known = byClosedClient.get(client);
+        Set<ModelRequest> known = byClosedClient.get(client);
         if (known == null || frame[Integer.BYTES] != Frames.CALL) {
             return;
         }
@@ -34,7 +34,7 @@ public final class GiveBacks {
         CallView call = new CallView().wrap(frame, in.position(), in.remaining());
         if ((call.type() + " " + call.method()).equals("queue put") && !call.isWithdrawal()) {
             Object item = Values.read(new ByteReader(frame, call.argumentsOffset(), call.argumentsLength()));
-            Request put = Request.of("queue", call.name().toString(), "put", item);
+            ModelRequest put = ModelRequest.of("queue", call.name().toString(), "put", item);
             if (known.add(put)) {
                 history.sent(client, call.namespace(), null, put);
             }

@@ -4,8 +4,8 @@ import static java.util.Comparator.comparingLong;
 
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Model;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,12 +31,12 @@ public final class History {
 
         final Chains chains = new Chains();
 
-        long dropAsked = Call.NEVER;
-        long dropConfirmed = Call.NEVER;
+        long dropAsked = ObservedCall.NEVER;
+        long dropConfirmed = ObservedCall.NEVER;
     }
 
     /** The identity is a named client's name and number or step, or null for a call that nobody can make again. */
-    public Attempt sent(String caller, long namespace, @Nullable String identity, Request request) {
+    public Attempt sent(String caller, long namespace, @Nullable String identity, ModelRequest request) {
         Attempt attempt = new Attempt(caller, request, ++clock);
         namespace(namespace)
                 .calls
@@ -46,7 +46,7 @@ public final class History {
     }
 
     /** An attempt that is never answered has an unknown outcome. */
-    public void answered(Attempt attempt, Result result) {
+    public void answered(Attempt attempt, ModelResult result) {
         if (attempt.result != null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
@@ -87,9 +87,9 @@ public final class History {
 
     private static void check(Namespace namespace) {
         long end = latestEnd(namespace);
-        Map<String, List<Call>> byObject = new TreeMap<>();
+        Map<String, List<ObservedCall>> byObject = new TreeMap<>();
         for (var attempts : namespace.calls.entrySet()) {
-            Call call = namespace.chains.narrow(attempts.getKey(), asOneCall(attempts.getValue()));
+            ObservedCall call = namespace.chains.narrow(attempts.getKey(), asOneCall(attempts.getValue()));
             if (call != null && call.sent() < end) {
                 byObject.computeIfAbsent(call.request().name(), _ -> new ArrayList<>())
                         .add(call.endingBy(end));
@@ -119,7 +119,7 @@ public final class History {
     }
 
     /** Null if every attempt was turned away, so that the call must have had no effect. */
-    private static @Nullable Call asOneCall(List<Attempt> all) {
+    private static @Nullable ObservedCall asOneCall(List<Attempt> all) {
         List<Attempt> attempts =
                 all.stream().filter(attempt -> !attempt.wasTurnedAway()).toList();
         if (attempts.isEmpty()) {
@@ -131,7 +131,7 @@ public final class History {
                 .sorted(comparingLong(attempt -> attempt.answered))
                 .toList();
         if (answered.isEmpty()) {
-            return new Call(first.caller, first.request, first.sent, Call.NEVER, null);
+            return new ObservedCall(first.caller, first.request, first.sent, ObservedCall.NEVER, null);
         }
         Attempt original = answered.getFirst();
         for (Attempt repeat : answered) {
@@ -140,11 +140,11 @@ public final class History {
             }
         }
         // A call that withdrew may have done so under the limit of any attempt.
-        Request request = attempts.stream()
+        ModelRequest request = attempts.stream()
                 .map(attempt -> attempt.request)
-                .filter(Request::hasWaitLimit)
+                .filter(ModelRequest::hasWaitLimit)
                 .findFirst()
                 .orElse(first.request);
-        return new Call(first.caller, request, first.sent, original.answered, original.result);
+        return new ObservedCall(first.caller, request, first.sent, original.answered, original.result);
     }
 }

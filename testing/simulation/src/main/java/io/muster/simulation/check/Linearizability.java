@@ -8,8 +8,8 @@ import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Answers;
 import io.muster.simulation.model.Model;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,7 +42,7 @@ final class Linearizability {
     private static final int[] DETOUR_LIMITS = {2, 4, Integer.MAX_VALUE};
 
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
-    private final List<Call> calls;
+    private final List<ObservedCall> calls;
 
     /** For each answered call, those from it on that were sent before its answer, the reads first. */
     private final List<int[]> overlapping = new ArrayList<>();
@@ -59,15 +59,17 @@ final class Linearizability {
     /** Steps of calls of unknown outcome that answer no other call, and where they lead. */
     private record Detour(List<Integer> steps, Position end) {}
 
-    private Linearizability(List<Call> history) {
+    private Linearizability(List<ObservedCall> history) {
         calls = history.stream()
-                .<Call>mapMulti((call, kept) -> {
-                    Request request = call.result() == null ? call.request().lastingEffect() : call.request();
+                .<ObservedCall>mapMulti((call, kept) -> {
+                    ModelRequest request =
+                            call.result() == null ? call.request().lastingEffect() : call.request();
                     if (request != null) {
-                        kept.accept(new Call(call.caller(), request, call.sent(), call.answered(), call.result()));
+                        kept.accept(
+                                new ObservedCall(call.caller(), request, call.sent(), call.answered(), call.result()));
                     }
                 })
-                .sorted(comparingLong(Call::answered))
+                .sorted(comparingLong(ObservedCall::answered))
                 .toList();
         Queue<Integer> unsent =
                 new PriorityQueue<>(comparingLong(call -> calls.get(call).sent()));
@@ -82,12 +84,12 @@ final class Linearizability {
             overlapping.add(open.stream().mapToInt(Integer::intValue).toArray());
             open.remove(i);
         }
-        Map<Request, Integer> latest = new HashMap<>();
+        Map<ModelRequest, Integer> latest = new HashMap<>();
         IntStream.range(overlapping.size(), calls.size())
                 .boxed()
                 .sorted(comparingLong(call -> calls.get(call).sent()))
                 .forEach(call -> {
-                    Request request = calls.get(call).request();
+                    ModelRequest request = calls.get(call).request();
                     Integer twin = latest.put(request.hasWaitLimit() ? request.withWaitLimit(0) : request, call);
                     if (twin != null) {
                         earlierTwins.put(call, twin);
@@ -96,7 +98,7 @@ final class Linearizability {
     }
 
     /** Throws a {@link Violation} that shows the calls around the first answer that no order explains. */
-    static void check(Model initial, List<Call> history) {
+    static void check(Model initial, List<ObservedCall> history) {
         new Linearizability(history).decide(new Position(initial, new BitSet(), new BitSet()));
     }
 
@@ -244,7 +246,7 @@ final class Linearizability {
 
     /** The position after the call's next step, or null if it has none or the step contradicts an answer. */
     private @Nullable Position step(Position from, int index) {
-        Call call = calls.get(index);
+        ObservedCall call = calls.get(index);
         boolean waiting = from.begun.get(index);
         if (from.ended.get(index) || (waiting && !call.request().hasWaitLimit())) {
             return null;
@@ -279,8 +281,8 @@ final class Linearizability {
         }
 
         @Override
-        public void expect(int call, Predicate<Result> acceptable) {
-            Result observed = calls.get(call).result();
+        public void expect(int call, Predicate<ModelResult> acceptable) {
+            ModelResult observed = calls.get(call).result();
             agree &= observed == null || acceptable.test(observed);
             ended.set(call);
         }

@@ -1,15 +1,15 @@
 package io.muster.simulation.cluster;
 
 import io.muster.simulation.kernel.Violation;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelResult;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The result that a simulated client's call will have. */
 public final class Answer {
     private final Object question;
-    private @Nullable Result result;
-    private Consumer<Result> next = _ -> {};
+    private @Nullable ModelResult result;
+    private Consumer<ModelResult> next = _ -> {};
 
     Answer(Object question) {
         this.question = question;
@@ -19,7 +19,7 @@ public final class Answer {
         return result != null;
     }
 
-    public Result result() {
+    public ModelResult result() {
         if (result == null) {
             throw new Violation("no answer to " + question);
         }
@@ -27,11 +27,11 @@ public final class Answer {
     }
 
     /** Says what the client does next. Call it before time moves on. */
-    public void then(Consumer<Result> next) {
+    public void then(Consumer<ModelResult> next) {
         this.next = next;
     }
 
-    void give(Result given) {
+    void give(ModelResult given) {
         result = given;
         next.accept(given);
     }

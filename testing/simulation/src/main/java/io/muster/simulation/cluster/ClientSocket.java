@@ -1,6 +1,6 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.engine.Link;
 import io.muster.node.relay.Connection;

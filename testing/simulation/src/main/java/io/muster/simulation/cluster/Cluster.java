@@ -4,14 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
-import io.muster.state.CodeThread;
-import io.muster.state.GroupState;
+import io.muster.state.api.GroupState;
+import io.muster.state.types.CodeThread;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,8 +30,8 @@ public final class Cluster {
     private final World world;
     private final Setup setup;
     private final Dice dice;
-    private final PeerNetwork network;
-    private final Audit audit;
+    private final SimulatedNetwork network;
+    private final ReplicaAudit audit;
     private final History history = new History();
     private final Operator operator = new Operator(this);
     private final JoinOptions joinOptions = new JoinOptions(this);
@@ -51,12 +51,12 @@ public final class Cluster {
         this.world = world;
         this.setup = setup;
         this.dice = world.newDice();
-        this.network = new PeerNetwork(world, setup.networkLatency);
-        this.audit = new Audit(world);
+        this.network = new SimulatedNetwork(world, setup.networkLatency);
+        this.audit = new ReplicaAudit(world);
         this.foundingMap = setup.foundingMap();
         this.newestMap = foundingMap;
         for (int id = 0; id < setup.nodes; id++) {
-            seat(addMachine(), id, true);
+            identity(addMachine(), id, true);
         }
     }
 
@@ -64,7 +64,7 @@ public final class Cluster {
         return world;
     }
 
-    public PeerNetwork network() {
+    public SimulatedNetwork network() {
         return network;
     }
 
@@ -119,7 +119,7 @@ public final class Cluster {
         return machine.address().equals(foundingMap.addressOf(machine.id()));
     }
 
-    /** Whether each founder has had its seat. Until then they must stay at their addresses, and the id is not final. */
+    /** Whether each founder has had its identity. Until then they must stay at their addresses, and the id is not final. */
     public boolean haveFoundersMet() {
         return machines.stream()
                 .limit(setup.nodes)
@@ -141,7 +141,7 @@ public final class Cluster {
         setup.foundersMeet();
         newestMap = foundingMap;
         earlierClusterIds.addAll(machines.stream().map(Machine::clusterId).toList());
-        Audit fresh = new Audit(world);
+        ReplicaAudit fresh = new ReplicaAudit(world);
         founders.forEach(machine -> machine.foundAgain(fresh));
     }
 
@@ -226,12 +226,12 @@ public final class Cluster {
         return machine;
     }
 
-    void seat(Machine machine, int node, boolean founder) {
+    void identity(Machine machine, int node, boolean founder) {
         byId.computeIfAbsent(node, _ -> new ArrayList<>()).add(machine);
         if (!founder) {
             joinOptions.nameTwoMembers(machine);
         }
-        machine.seat(node, founder);
+        machine.identity(node, founder);
     }
 
     void learn(ClusterMap map) {
@@ -285,7 +285,7 @@ public final class Cluster {
         return setup;
     }
 
-    Audit audit() {
+    ReplicaAudit audit() {
         return audit;
     }
 

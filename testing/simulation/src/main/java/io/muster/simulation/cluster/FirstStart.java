@@ -1,12 +1,12 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
-import io.muster.node.Seat;
 import io.muster.node.identity.Founder;
-import io.muster.placement.ClusterMap;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.placement.map.ClusterMap;
 import io.muster.simulation.kernel.SimulatedProcess;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import io.muster.storage.Store;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** What the server does with a folder that has no seat yet. Each way ends with the machine starting on the result. */
+/** What the server does with a folder that has no identity yet. Each way ends with the machine starting on the result. */
 final class FirstStart {
     private static final long ROUND_GAP = 2 * MILLISECOND;
 
@@ -46,13 +46,13 @@ final class FirstStart {
 
     void foundAsAgreed() {
         ClusterMap plan = cluster.foundingMap();
-        new Seat(machine.id(), plan.withClusterId(plan.clusterName() + ":agreed")).found(store);
+        new NodeIdentity(machine.id(), plan.withClusterId(plan.clusterName() + ":agreed")).found(store);
         onceSynced(machine::restart);
     }
 
     void join(ClusterMap map) {
         cluster.world().count(machine, "started on a blank disk");
-        new Seat(machine.id(), map).join(store);
+        new NodeIdentity(machine.id(), map).join(store);
         onceSynced(machine::restart);
     }
 
@@ -82,7 +82,7 @@ final class FirstStart {
         }
         life.after(cluster.network().delay(), () -> {
             Founder.Outcome outcome = founder.endRound(statements);
-            if (outcome == Founder.Outcome.SEATED) {
+            if (outcome == Founder.Outcome.HAS_IDENTITY) {
                 onceSynced(machine::restart);
             } else if (outcome == Founder.Outcome.TOO_LATE && cluster.health().primaryOf(Slots.DIRECTORY) >= 0) {
                 cluster.world().count(machine, "founder came too late, and joined");

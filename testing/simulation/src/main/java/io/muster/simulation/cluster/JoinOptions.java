@@ -1,7 +1,7 @@
 package io.muster.simulation.cluster;
 
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class JoinOptions {
     private Stream<Machine> othersThan(Machine machine) {
         return cluster.members().stream()
                 .filter(other -> other.id() != machine.id()
-                        && !other.awaitsSeat()
+                        && !other.awaitsIdentity()
                         && !cluster.newestMap().hasRemoved(other.id()));
     }
 }

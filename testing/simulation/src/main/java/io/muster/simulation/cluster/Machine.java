@@ -1,21 +1,21 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import io.muster.node.Seat;
-import io.muster.node.group.Group;
 import io.muster.node.identity.Founder;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Member;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.node.replica.GroupReplica;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
-import io.muster.storage.LogStore;
 import io.muster.storage.Store;
 import io.muster.storage.StoreThreads;
+import io.muster.storage.log.LogStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -31,7 +31,7 @@ public final class Machine {
     private final int index;
     private final Drive drive;
     private String address;
-    private Audit audit;
+    private ReplicaAudit audit;
     private int id = -1;
     private int lives;
     private boolean founding;
@@ -92,7 +92,7 @@ public final class Machine {
         return clusterId;
     }
 
-    Audit audit() {
+    ReplicaAudit audit() {
         return audit;
     }
 
@@ -111,7 +111,7 @@ public final class Machine {
         return running;
     }
 
-    boolean awaitsSeat() {
+    boolean awaitsIdentity() {
         return firstStart != null;
     }
 
@@ -134,7 +134,7 @@ public final class Machine {
                 : running.node().replicas().stream()
                         .filter(replica -> replica.id() == group)
                         .findAny()
-                        .map(Group::report);
+                        .map(GroupReplica::report);
     }
 
     void count(String what) {
@@ -163,7 +163,7 @@ public final class Machine {
         return hiddenFromClientsUntil;
     }
 
-    /** Work takes no simulated time. With this, each chunk of an image does by the node's clock, so the node paces it. */
+    /** Work takes no simulated time. With this, each chunk of a snapshot does by the node's clock, so the node paces it. */
     public void chargeForChunks(long cost) {
         chunkCost = cost;
     }
@@ -175,7 +175,7 @@ public final class Machine {
     }
 
     /** On a founder's blank disk, {@code init} is run before each start until the node has run. */
-    void seat(int node, boolean founder) {
+    void identity(int node, boolean founder) {
         id = node;
         founding = founder;
         start();
@@ -199,7 +199,7 @@ public final class Machine {
         upgrading = true;
     }
 
-    void foundAgain(Audit fresh) {
+    void foundAgain(ReplicaAudit fresh) {
         exit();
         wipeAndInit();
         audit = fresh;
@@ -245,14 +245,14 @@ public final class Machine {
             upgrading = false;
             contents.records().headMap(Store.LAST_COPIED_KEY).clear();
         }
-        Seat seat = Seat.load(contents);
-        if (seat != null) {
+        NodeIdentity identity = NodeIdentity.load(contents);
+        if (identity != null) {
             staleMap = null;
             founding = false;
-            clusterId = seat.map().clusterId();
-            foundingStatement = Founder.statementOf(seat, contents);
-            cluster.learn(seat.map());
-            running = new RunningNode(cluster, this, life, seat, store, contents);
+            clusterId = identity.map().clusterId();
+            foundingStatement = Founder.statementOf(identity, contents);
+            cluster.learn(identity.map());
+            running = new RunningNode(cluster, this, life, identity, store, contents);
             reached(Moment.STARTED);
             return;
         }

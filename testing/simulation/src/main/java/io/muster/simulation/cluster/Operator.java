@@ -1,18 +1,18 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.Joining;
-import io.muster.placement.SystemTypes;
+import io.muster.placement.directory.Joining;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterHealth;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
-import io.muster.simulation.model.Result;
-import io.muster.state.Slots;
+import io.muster.simulation.model.ModelResult;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,7 +42,7 @@ public final class Operator {
         insist(muster -> muster.callAsync(Joining.TYPE, Joining.NAME, Joining.METHOD, details), result -> {
             Joining joining = Joining.fromResult(required(result).value());
             cluster.learn(joining.map());
-            cluster.seat(machine, joining.node(), false);
+            cluster.identity(machine, joining.node(), false);
         });
         return machine;
     }
@@ -110,7 +110,7 @@ public final class Operator {
                 end -> changeGroupsFrom(required(end).number(), method, arguments, then));
     }
 
-    private void insist(Function<Muster, CompletableFuture<?>> call, Consumer<Result> then) {
+    private void insist(Function<Muster, CompletableFuture<?>> call, Consumer<ModelResult> then) {
         underWay++;
         SimulatedClient client = cluster.connect("operator", null);
         client.follow(call.apply(client.muster())).then(result -> {
@@ -127,7 +127,7 @@ public final class Operator {
         });
     }
 
-    private static Result required(Result result) {
+    private static ModelResult required(ModelResult result) {
         if (!result.isOk()) {
             throw new Violation("an operator's call was refused with " + result);
         }

@@ -1,25 +1,25 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.MICROSECOND;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MICROSECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
-import io.muster.node.Lane;
-import io.muster.node.Network;
 import io.muster.node.Node;
-import io.muster.node.NodeStatus;
-import io.muster.node.PathEvent;
-import io.muster.node.Seat;
-import io.muster.node.Surroundings;
-import io.muster.node.group.Group;
+import io.muster.node.env.Lane;
+import io.muster.node.env.Network;
+import io.muster.node.env.NodeEnvironment;
+import io.muster.node.identity.NodeIdentity;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.relay.Session;
+import io.muster.node.replica.GroupReplica;
+import io.muster.node.status.NodeStatus;
+import io.muster.node.status.PathEvent;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.SimulatedThread;
 import io.muster.simulation.kernel.World;
-import io.muster.state.CodeThread;
+import io.muster.state.types.CodeThread;
 import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ public final class RunningNode {
     private final SimulatedThread thread;
     private final Store store;
     private final Node node;
-    private final Map<Group, Long> handedOver = new WeakHashMap<>();
+    private final Map<GroupReplica, Long> handedOver = new WeakHashMap<>();
     private final List<RelayThread> relays = new ArrayList<>();
     private final Set<ClientSocket> sockets = new LinkedHashSet<>();
     private final Set<Machine> peers = new LinkedHashSet<>();
@@ -52,7 +52,7 @@ public final class RunningNode {
             Cluster cluster,
             Machine machine,
             SimulatedProcess process,
-            Seat seat,
+            NodeIdentity identity,
             Store store,
             Store.Contents contents) {
         this.cluster = cluster;
@@ -65,7 +65,7 @@ public final class RunningNode {
         CodeThread codeThread = new CodeThread(
                 new SimulatedThread(world, process, this::backupDelay, () -> SimulatedThread.SLEEP), thread);
         WatchedStates states = new WatchedStates(cluster.setup().states(codeThread), machine, cluster.history());
-        Surroundings surroundings = new Surroundings(
+        NodeEnvironment environment = new NodeEnvironment(
                 machine.member(),
                 store,
                 new Links(),
@@ -74,7 +74,7 @@ public final class RunningNode {
                 process::nanoTime,
                 dice.split(),
                 states);
-        this.node = new Node(seat, contents, cluster.setup().node, surroundings);
+        this.node = new Node(identity, contents, cluster.setup().node, environment);
         for (int i = 0; i < cluster.setup().relays; i++) {
             relays.add(new RelayThread());
         }
@@ -131,13 +131,13 @@ public final class RunningNode {
     }
 
     /** Whether the replica's last entry was left to the other thread in an earlier turn, and audited then. */
-    boolean hasHandedOver(Group replica) {
+    boolean hasHandedOver(GroupReplica replica) {
         return handedOver.getOrDefault(replica, -1L) == replica.appliedIndex();
     }
 
     /** A primary relies on a slow entry when it hands it over. By the time that it runs, the term may be another. */
     private void auditSlowEntries() {
-        for (Group replica : node.replicas()) {
+        for (GroupReplica replica : node.replicas()) {
             if (replica.isBusy() && !hasHandedOver(replica)) {
                 handedOver.put(replica, replica.appliedIndex());
                 if (replica.report().primary() == node.id()) {
@@ -202,7 +202,7 @@ public final class RunningNode {
             Machine to = address == null ? null : cluster.findMachineAt(address);
             if (to == null || to.id() != peer) {
                 if (to != null) {
-                    knockAt(to);
+                    probeAt(to);
                 }
                 process.after(cluster.network().delay(), () -> execute(() -> node.linkClosed(peer, address)));
                 return;
@@ -211,24 +211,24 @@ public final class RunningNode {
             byte[] bytes = Arrays.copyOf(packet, length);
             world.witness(bytes);
             machine.countSent(length);
-            cluster.network().send(new PeerNetwork.Packet(machine, to, lane, bytes));
+            cluster.network().send(new SimulatedNetwork.Packet(machine, to, lane, bytes));
         }
 
         @Override
-        public void knockAtSeeds() {
+        public void probeAtSeeds() {
             cluster.joinOptions().reviseIfAllHaveMoved(machine, node.map());
-            cluster.joinOptions().seedsOf(machine).forEach(this::knockAt);
+            cluster.joinOptions().seedsOf(machine).forEach(this::probeAt);
         }
 
         @Override
-        public void knockAtFormer(String address) {
+        public void probeAtFormer(String address) {
             Machine to = cluster.findMachineAt(address);
             if (to != null) {
-                knockAt(to);
+                probeAt(to);
             }
         }
 
-        private void knockAt(Machine to) {
+        private void probeAt(Machine to) {
             String from = machine.address();
             String clusterId = machine.clusterId();
             world.after(cluster.network().delay(), () -> {

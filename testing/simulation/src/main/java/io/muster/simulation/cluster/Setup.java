@@ -1,21 +1,21 @@
 package io.muster.simulation.cluster;
 
-import static io.muster.simulation.kernel.Time.MICROSECOND;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MICROSECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
-import io.muster.node.NodeSettings;
-import io.muster.node.link.JunctionSettings;
+import io.muster.node.env.JunctionSettings;
+import io.muster.node.env.NodeSettings;
 import io.muster.objects.BuiltInTypes;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.Genesis;
-import io.muster.placement.HousekeepingSettings;
-import io.muster.placement.Member;
-import io.muster.placement.SystemTypes;
+import io.muster.placement.directory.SystemTypes;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.placement.map.Member;
+import io.muster.placement.plan.Genesis;
 import io.muster.replication.Timing;
 import io.muster.simulation.kernel.Dice;
-import io.muster.state.CodeThread;
-import io.muster.state.GroupState;
 import io.muster.state.GroupStates;
+import io.muster.state.api.GroupState;
+import io.muster.state.types.CodeThread;
 import io.muster.storage.StoreSettings;
 import java.util.List;
 import java.util.function.IntFunction;

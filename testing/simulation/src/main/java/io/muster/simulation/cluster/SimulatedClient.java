@@ -12,12 +12,12 @@ import io.muster.protocol.Status;
 import io.muster.simulation.check.Attempt;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Nanos;
 import io.muster.simulation.kernel.SimulatedProcess;
-import io.muster.simulation.kernel.Time;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +76,7 @@ public final class SimulatedClient {
     }
 
     /** Calls as a client with a generated id does: a read is not recorded. */
-    public Answer call(Request request) {
+    public Answer call(ModelRequest request) {
         return call(request, muster, null);
     }
 
@@ -85,7 +85,7 @@ public final class SimulatedClient {
      *
      * @param identity for a named client, what all its runs call this step of their program
      */
-    public Answer call(Request request, Muster view, @Nullable String identity) {
+    public Answer call(ModelRequest request, Muster view, @Nullable String identity) {
         world.note(process, request);
         Attempt attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
@@ -104,13 +104,13 @@ public final class SimulatedClient {
     }
 
     /** Makes a named client's calls as a chain, whose value is the list of theirs. Its waits must share one limit. */
-    public Answer chain(List<Request> requests, Muster view, List<String> identities) {
+    public Answer chain(List<ModelRequest> requests, Muster view, List<String> identities) {
         return chainInStages(requests.stream().map(List::of).toList(), view, identities);
     }
 
     /** As {@link #chain}, where the calls of each stage run side by side. */
-    public Answer chainInStages(List<List<Request>> stages, Muster view, List<String> identities) {
-        List<Request> requests = stages.stream().flatMap(List::stream).toList();
+    public Answer chainInStages(List<List<ModelRequest>> stages, Muster view, List<String> identities) {
+        List<ModelRequest> requests = stages.stream().flatMap(List::stream).toList();
         world.count(process, "chain sent");
         world.note(process, requests);
         History history = cluster.history();
@@ -118,13 +118,13 @@ public final class SimulatedClient {
                 .mapToObj(i -> history.sent(process.toString(), namespace, identities.get(i), requests.get(i)))
                 .toList();
         Muster limited = requests.stream()
-                .filter(Request::isWait)
+                .filter(ModelRequest::isWait)
                 .findFirst()
                 .map(wait -> limit(view, wait))
                 .orElse(view);
         List<CompletableFuture<@Nullable Object>> links = new ArrayList<>();
         CompletableFuture<?> chain = limited.chainAsync(next -> {
-            for (List<Request> stage : stages) {
+            for (List<ModelRequest> stage : stages) {
                 Runnable calls = () -> stage.forEach(request -> links.add(submit(request, next, true)));
                 if (stage.size() > 1) {
                     next.sideBySide(calls);
@@ -137,11 +137,11 @@ public final class SimulatedClient {
         });
         Answer answer = new Answer(requests);
         follow(chain).then(result -> {
-            List<Result> results = resultsOf(stages, links, result);
+            List<ModelResult> results = resultsOf(stages, links, result);
             for (int i = 0; i < links.size(); i++) {
                 history.answered(attempts.get(i), results.get(i));
             }
-            if (results.stream().anyMatch(Result::isOk) && !result.isOk()) {
+            if (results.stream().anyMatch(ModelResult::isOk) && !result.isOk()) {
                 world.count(
                         process,
                         chain.exceptionNow() instanceof ChainBrokenException
@@ -154,16 +154,16 @@ public final class SimulatedClient {
     }
 
     /** If several calls of one stage fail, the chain's failure tells how only one of them did. */
-    private List<Result> resultsOf(
-            List<List<Request>> stages, List<CompletableFuture<@Nullable Object>> links, Result ending) {
-        List<Result> results = new ArrayList<>();
+    private List<ModelResult> resultsOf(
+            List<List<ModelRequest>> stages, List<CompletableFuture<@Nullable Object>> links, ModelResult ending) {
+        List<ModelResult> results = new ArrayList<>();
         boolean failedEarlier = false;
-        for (List<Request> stage : stages) {
+        for (List<ModelRequest> stage : stages) {
             var calls = links.subList(results.size(), results.size() + stage.size());
             long failed = calls.stream()
                     .filter(CompletableFuture::isCompletedExceptionally)
                     .count();
-            Result failure = failed == 1 && !failedEarlier ? ending : afterFailure(ending);
+            ModelResult failure = failed == 1 && !failedEarlier ? ending : afterFailure(ending);
             for (int i = 0; i < stage.size(); i++) {
                 // Of all calls, only a contribution can fail and yet have an effect: it may have failed its round.
                 boolean inDoubt =
@@ -171,8 +171,8 @@ public final class SimulatedClient {
                 var call = calls.get(i);
                 results.add(
                         !call.isCompletedExceptionally()
-                                ? Result.ok(call.resultNow())
-                                : inDoubt ? Result.NO_ANSWER : failure);
+                                ? ModelResult.ok(call.resultNow())
+                                : inDoubt ? ModelResult.NO_ANSWER : failure);
             }
             failedEarlier |= failed > 0;
             if (failed > 0 && failed < stage.size()) {
@@ -183,17 +183,18 @@ public final class SimulatedClient {
     }
 
     /** What is known of a chain's calls after the one that failed. */
-    private static Result afterFailure(Result failure) {
+    private static ModelResult afterFailure(ModelResult failure) {
         Status status = failure.status();
-        return status.outcome() == Status.Outcome.UNKNOWN ? failure : Result.error(Status.NOT_SENT);
+        return status.outcome() == Status.Outcome.UNKNOWN ? failure : ModelResult.error(Status.NOT_SENT);
     }
 
-    private static Muster limit(Muster view, Request wait) {
+    private static Muster limit(Muster view, ModelRequest wait) {
         return wait.hasWaitLimit() ? view.withWaitLimit(Duration.ofMillis(wait.waitLimitMillis())) : view;
     }
 
-    private CompletableFuture<@Nullable Object> submit(Request request, Muster view, boolean named) {
-        Object[] arguments = request.arguments().stream().map(Result::encodable).toArray();
+    private CompletableFuture<@Nullable Object> submit(ModelRequest request, Muster view, boolean named) {
+        Object[] arguments =
+                request.arguments().stream().map(ModelResult::encodable).toArray();
         if (!request.isWait()) {
             return request.isRead() && !named
                     ? view.readAsync(request.type(), request.name(), request.method(), arguments)
@@ -225,12 +226,12 @@ public final class SimulatedClient {
         // A future swallows what its callbacks throw, so the work is done in an event of its own.
         future.whenComplete((value, failure) -> process.after(0, () -> {
             unanswered--;
-            answer.give(failure == null ? Result.ok(value) : resultOf(failure, namedArrival));
+            answer.give(failure == null ? ModelResult.ok(value) : resultOf(failure, namedArrival));
         }));
         return answer;
     }
 
-    private Result resultOf(Throwable failure, boolean namedArrival) {
+    private ModelResult resultOf(Throwable failure, boolean namedArrival) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         if (!(cause instanceof MusterException error)) {
             throw new Violation(process + " got an exception that the client does not document", failure);
@@ -238,7 +239,7 @@ public final class SimulatedClient {
         world.note(process, error);
         boolean unknown = error instanceof OutcomeUnknownException;
         world.tally().count("answer " + error.status() + (unknown ? " (unknown)" : ""));
-        return Result.of(error, namedArrival);
+        return ModelResult.of(error, namedArrival);
     }
 
     @Override
@@ -254,7 +255,7 @@ public final class SimulatedClient {
 
         @Override
         public long wallClockMillis() {
-            return process.nanoTime() / Time.MILLISECOND;
+            return process.nanoTime() / Nanos.MILLISECOND;
         }
 
         @Override

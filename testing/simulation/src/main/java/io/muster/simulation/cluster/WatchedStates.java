@@ -5,17 +5,17 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
-import io.muster.state.Envelope;
-import io.muster.state.GroupState;
-import io.muster.state.HotObject;
-import io.muster.state.LooseEnd;
-import io.muster.state.Objection;
-import io.muster.state.Replies;
-import io.muster.state.ResultHolder;
-import io.muster.state.Room;
-import io.muster.state.Rounds;
-import io.muster.state.Slots;
-import io.muster.state.Staging;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.HotObject;
+import io.muster.state.api.LooseEnd;
+import io.muster.state.api.Objection;
+import io.muster.state.api.ResultHolder;
+import io.muster.state.api.RoundSummary;
+import io.muster.state.apply.Staging;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -82,17 +82,17 @@ final class WatchedStates implements GroupState.Factory {
         return objections;
     }
 
-    /** Empty while the node has an image of its own open. */
+    /** Empty while the node has a snapshot of its own open. */
     static OptionalLong digest(GroupState state) {
         Watched watched = (Watched) state;
-        if (watched.imageOpen) {
+        if (watched.snapshotOpen) {
             return OptionalLong.empty();
         }
-        GroupState.Image image = watched.state.freeze();
-        while (image.nextChunk() != null) {
+        GroupState.Snapshot snapshot = watched.state.freeze();
+        while (snapshot.nextChunk() != null) {
             // Only the digest is wanted.
         }
-        return OptionalLong.of(image.digest());
+        return OptionalLong.of(snapshot.digest());
     }
 
     private void reportBeginning(Envelope envelope) {
@@ -107,7 +107,7 @@ final class WatchedStates implements GroupState.Factory {
 
     private final class Watched implements GroupState {
         private final GroupState state;
-        private boolean imageOpen;
+        private boolean snapshotOpen;
 
         Watched(GroupState state) {
             this.state = state;
@@ -168,8 +168,8 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public byte @Nullable [] proposeRounds(long term, Room room, Runnable whenReady) {
-            return state.proposeRounds(term, room, whenReady);
+        public byte @Nullable [] proposeOutcomes(long term, Room room, Runnable whenReady) {
+            return state.proposeOutcomes(term, room, whenReady);
         }
 
         @Override
@@ -188,8 +188,8 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public void applyRounds(ByteReader rounds, Replies replies) {
-            state.applyRounds(rounds, replies);
+        public void applyOutcomes(ByteReader rounds, Replies replies) {
+            state.applyOutcomes(rounds, replies);
         }
 
         @Override
@@ -214,32 +214,32 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public Image freeze() {
-            Image image = state.freeze();
-            imageOpen = true;
-            return new Image() {
+        public Snapshot freeze() {
+            Snapshot snapshot = state.freeze();
+            snapshotOpen = true;
+            return new Snapshot() {
                 @Override
                 public byte @Nullable [] nextChunk() {
-                    byte[] chunk = image.nextChunk();
-                    imageOpen = chunk != null;
+                    byte[] chunk = snapshot.nextChunk();
+                    snapshotOpen = chunk != null;
                     machine.madeChunk();
                     return chunk;
                 }
 
                 @Override
                 public long digest() {
-                    return image.digest();
+                    return snapshot.digest();
                 }
 
                 @Override
                 public long keptBytes() {
-                    return image.keptBytes();
+                    return snapshot.keptBytes();
                 }
 
                 @Override
                 public void abandon() {
-                    imageOpen = false;
-                    image.abandon();
+                    snapshotOpen = false;
+                    snapshot.abandon();
                 }
             };
         }
@@ -278,7 +278,7 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public List<Rounds> takeRounds() {
+        public List<RoundSummary> takeRounds() {
             return state.takeRounds();
         }
 

@@ -1,6 +1,6 @@
 package io.muster.simulation.cluster;
 
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 final class WatchedStore implements Store {
     private final Store store;
     private final Machine machine;
-    private final Audit audit;
+    private final ReplicaAudit audit;
     private final SimulatedProcess life;
     /** A replica may give up its trust in mid-run, with its acknowledgements still on their way. */
     private final Int2LongMap trustedThrough = new Int2LongOpenHashMap();
@@ -18,7 +18,7 @@ final class WatchedStore implements Store {
     private final Int2LongMap lastIndexByGroup = new Int2LongOpenHashMap();
     private final Int2LongMap lastTermByGroup = new Int2LongOpenHashMap();
 
-    WatchedStore(Store store, Machine machine, Audit audit, SimulatedProcess life) {
+    WatchedStore(Store store, Machine machine, ReplicaAudit audit, SimulatedProcess life) {
         this.store = store;
         this.machine = machine;
         this.audit = audit;
@@ -30,8 +30,8 @@ final class WatchedStore implements Store {
         store.append(group, index, term, entry);
         long ticket = store.written();
         audit.appended(
-                new Audit.EntryId(group, index, term),
-                new Audit.Copy(
+                new ReplicaAudit.EntryId(group, index, term),
+                new ReplicaAudit.Copy(
                         machine,
                         entry,
                         () -> !life.isAlive()

@@ -1,11 +1,11 @@
 package io.muster.simulation.fault;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;

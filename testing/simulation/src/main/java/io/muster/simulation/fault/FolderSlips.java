@@ -1,12 +1,12 @@
 package io.muster.simulation.fault;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork;
 import io.muster.simulation.cluster.RunningNode;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import io.muster.storage.memory.MemoryDisk;
@@ -66,7 +66,7 @@ final class FolderSlips {
             both.forEach(machine ->
                     injector.undoAfter(dice.nextLong(together ? 5 * MILLISECOND : 2 * SECOND), machine::start));
             if (dice.chance(0.4)) {
-                injector.cut(PeerNetwork.around(dice.pick(both), dice.pick(cluster.members())));
+                injector.cut(SimulatedNetwork.around(dice.pick(both), dice.pick(cluster.members())));
             }
         }
     }
@@ -97,7 +97,7 @@ final class FolderSlips {
                 // For long enough that the companion takes the true process for gone.
                 injector.undoAfter(
                         dice.nextLong(2 * SECOND, 4 * SECOND),
-                        cluster.network().drop(PeerNetwork.around(old, companion))::heal);
+                        cluster.network().drop(SimulatedNetwork.around(old, companion))::heal);
             }
             old.comeOutOfRetirement();
         }
@@ -123,7 +123,7 @@ final class FolderSlips {
         }
         injector.undoAfter(wipes ? 0 : SECOND, () -> {
             boolean isGivenAway = wipes || losses.hasRecovered(first.id());
-            PeerNetwork.Cut cut = cluster.network().drop(PeerNetwork.around(first, second));
+            SimulatedNetwork.Cut cut = cluster.network().drop(SimulatedNetwork.around(first, second));
             MemoryDisk.Copy beforeCut = second.drive().disk().copy();
             injector.undoAfter(dice.nextLong(SECOND), () -> {
                 cut.heal();
@@ -180,7 +180,7 @@ final class FolderSlips {
                 injector.undoAfter(dice.nextLong(2 * SECOND), copy::start);
                 injector.undoAfter(
                         dice.nextLong(3 * SECOND, 5 * SECOND),
-                        cluster.network().drop(PeerNetwork.around(dice.pick(List.of(machine, copy)), dead))::heal);
+                        cluster.network().drop(SimulatedNetwork.around(dice.pick(List.of(machine, copy)), dead))::heal);
                 dead.start();
             }
             injector.undoAfter(dice.nextLong(500 * MILLISECOND), machine::start);

@@ -1,19 +1,19 @@
 package io.muster.simulation.fault;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.node.Lane;
-import io.muster.placement.ClusterMap;
+import io.muster.node.env.Lane;
+import io.muster.placement.map.ClusterMap;
 import io.muster.simulation.cluster.ClientSocket;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork;
-import io.muster.simulation.cluster.PeerNetwork.Packet;
-import io.muster.simulation.cluster.PeerNetwork.Weather;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
+import io.muster.simulation.cluster.SimulatedNetwork.Weather;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import io.muster.storage.memory.MemoryDisk;
@@ -68,9 +68,9 @@ final class Injector {
             case CLOCK_JUMP -> jumpClock(victim);
             case ISOLATION -> isolate(victim);
             case DEPOSED_PRIMARY -> depose(victim);
-            case PARTITION -> cut(PeerNetwork.around(several(victim).toArray(Machine[]::new)));
+            case PARTITION -> cut(SimulatedNetwork.around(several(victim).toArray(Machine[]::new)));
             case ONE_WAY_PARTITION -> cut(oneWay(victim));
-            case PARTIAL_PARTITION -> cut(PeerNetwork.between(victim, dice.pick(cluster.members())));
+            case PARTIAL_PARTITION -> cut(SimulatedNetwork.between(victim, dice.pick(cluster.members())));
             case LANE_STALL -> {
                 Lane lane = dice.pick(List.of(Lane.values()));
                 cut(oneWay(victim).and(packet -> packet.lane() == lane));
@@ -206,22 +206,22 @@ final class Injector {
 
     /** Its clients mostly still reach it, which is when a stale answer could be given. */
     private void isolate(Machine machine) {
-        cut(PeerNetwork.around(machine));
+        cut(SimulatedNetwork.around(machine));
         if (dice.chance(0.3)) {
             machine.hideFromClients(duration());
         }
     }
 
-    /** It sleeps through an election, and wakes with one companion, which may have forgotten that election (D3). */
+    /** It sleeps through an election, and wakes with one companion, which may have forgotten that election. */
     private void depose(Machine sleeper) {
         Machine companion = dice.pick(cluster.members());
         MemoryDisk.Copy beforeElection = companion.drive().disk().copy();
-        PeerNetwork.Cut alone = cluster.network().drop(PeerNetwork.around(sleeper));
+        SimulatedNetwork.Cut alone = cluster.network().drop(SimulatedNetwork.around(sleeper));
         Runnable resume = sleeper.pause();
         undoAfter(dice.nextLong(500 * MILLISECOND, 1500 * MILLISECOND), () -> {
             alone.heal();
             resume.run();
-            cut(PeerNetwork.around(sleeper, companion));
+            cut(SimulatedNetwork.around(sleeper, companion));
             if (dice.chance(0.5) && companion.equals(diskLosses.claim(companion))) {
                 companion.crash();
                 companion.drive().disk().restore(beforeElection);
@@ -234,12 +234,12 @@ final class Injector {
         return switch (dice.nextInt(3)) {
             case 0 -> packet -> packet.from().equals(machine);
             case 1 -> packet -> packet.to().equals(machine);
-            default -> PeerNetwork.oneWay(machine, dice.pick(cluster.members()));
+            default -> SimulatedNetwork.oneWay(machine, dice.pick(cluster.members()));
         };
     }
 
     void cut(Predicate<Packet> stops) {
-        PeerNetwork.Cut cut = dice.chance(0.5)
+        SimulatedNetwork.Cut cut = dice.chance(0.5)
                 ? cluster.network().hold(stops)
                 : cluster.network().drop(stops);
         undoLater(cut::heal);

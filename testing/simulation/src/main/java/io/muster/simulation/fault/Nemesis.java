@@ -1,8 +1,8 @@
 package io.muster.simulation.fault;
 
-import static io.muster.simulation.kernel.Time.MICROSECOND;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MICROSECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;

@@ -1,13 +1,13 @@
 package io.muster.simulation.fault;
 
-import io.muster.node.salvage.Findings;
 import io.muster.node.salvage.Salvage;
-import io.muster.placement.ClusterHealth;
-import io.muster.placement.ClusterHealth.StuckGroup;
+import io.muster.node.salvage.SalvageFindings;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterHealth.StuckGroup;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.kernel.Violation;
-import io.muster.storage.Disk;
+import io.muster.storage.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
@@ -50,9 +50,10 @@ public final class StatusAdvice {
                 .forEach(machine ->
                         folders.put(machine.toString(), machine.drive().disk()));
         try {
-            Findings findings = new Salvage(folders, cluster.statesForReading()).writeTo(_ -> {});
+            SalvageFindings findings = new Salvage(folders, cluster.statesForReading()).writeTo(_ -> {});
             if (!mayLackACopy
-                    && findings.ranges().stream().anyMatch(range -> range.verdict() == Findings.Verdict.NO_COPY)) {
+                    && findings.ranges().stream()
+                            .anyMatch(range -> range.verdict() == SalvageFindings.Verdict.NO_COPY)) {
                 throw new Violation("salvage found no copy of some range: " + findings.ranges());
             }
         } catch (IOException e) {

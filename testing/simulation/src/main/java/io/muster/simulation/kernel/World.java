@@ -111,7 +111,7 @@ public final class World {
 
     public void note(Object who, Object what) {
         if (trace != null) {
-            trace.accept(String.format(Locale.ROOT, "%11.6f %-10s %s", (double) now / Time.SECOND, who, what));
+            trace.accept(String.format(Locale.ROOT, "%11.6f %-10s %s", (double) now / Nanos.SECOND, who, what));
         }
     }
 

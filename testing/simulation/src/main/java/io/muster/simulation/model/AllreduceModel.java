@@ -24,11 +24,11 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
             return failed || vectors.size() == parties;
         }
 
-        Result result() {
+        ModelResult result() {
             if (failed) {
-                return Result.error(Status.ABORTED);
+                return ModelResult.error(Status.ABORTED);
             } else if (length == GATHERED) {
-                return Result.ok(List.copyOf(vectors.values()));
+                return ModelResult.ok(List.copyOf(vectors.values()));
             }
             long[] total = new long[length];
             for (int i = 0; i < length; i++) {
@@ -37,16 +37,16 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
                     sum = sum.add(BigInteger.valueOf(vector.elements()[i]));
                 }
                 if (sum.bitLength() >= Long.SIZE) {
-                    return Result.error(Status.OVERFLOW);
+                    return ModelResult.error(Status.OVERFLOW);
                 }
                 total[i] = sum.longValue();
             }
-            return Result.ok(Vector.of(total));
+            return ModelResult.ok(Vector.of(total));
         }
     }
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         return switch (request.method()) {
             case "reduce", "contribute", "allgather" -> contribute(call, request, answers);
             case "total" -> new AllreduceModel(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
@@ -66,7 +66,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
         };
     }
 
-    private Model contribute(int call, Request request, Answers answers) {
+    private Model contribute(int call, ModelRequest request, Answers answers) {
         long number = request.number(2);
         // An allgather has no OP, also where a contribution stands for its lasting effect.
         boolean gathers = request.arguments().size() == 4;

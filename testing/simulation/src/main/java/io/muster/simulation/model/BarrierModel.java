@@ -27,7 +27,7 @@ record BarrierModel(
     static final BarrierModel UNUSED = new BarrierModel(0, 0, new TreeSet<>(), 0, new TreeMap<>(), new TreeMap<>());
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         return switch (request.method()) {
             case "await", "arrive" -> arrive(call, request, answers);
             case "await-round" -> {
@@ -49,7 +49,7 @@ record BarrierModel(
         };
     }
 
-    private Model arrive(int call, Request request, Answers answers) {
+    private Model arrive(int call, ModelRequest request, Answers answers) {
         String party = request.isNamedArrival() ? request.argument(1).toString() : null;
         long wanted = party == null ? round : request.number(2);
         if (wanted < round && lastRounds.getOrDefault(party, -1L) >= wanted) {

@@ -2,7 +2,7 @@ package io.muster.simulation.model;
 
 record CounterModel(long value) implements Model {
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         long next = value;
         Object result = switch (request.method()) {
             case "get" -> value;

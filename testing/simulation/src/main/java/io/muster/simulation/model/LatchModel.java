@@ -10,14 +10,14 @@ record LatchModel(
     static final LatchModel UNSET = new LatchModel(-1, new TreeSet<>(), new TreeSet<>());
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         return switch (request.method()) {
             case "init" -> {
                 answers.ok(call, count < 0);
                 yield count < 0 ? withCount(request.number(0), counted, answers) : this;
             }
             case "count" -> {
-                answers.expect(call, (count < 0 ? Result.error(Status.FAILED) : Result.ok(count))::equals);
+                answers.expect(call, (count < 0 ? ModelResult.error(Status.FAILED) : ModelResult.ok(count))::equals);
                 yield this;
             }
             case "count-down" -> countDown(call, request, answers);
@@ -27,7 +27,7 @@ record LatchModel(
         };
     }
 
-    private Model countDown(int call, Request request, Answers answers) {
+    private Model countDown(int call, ModelRequest request, Answers answers) {
         if (count < 0) {
             answers.fail(call, Status.FAILED);
             return this;
@@ -45,7 +45,7 @@ record LatchModel(
         if (next != 0) {
             return new LatchModel(next, parties, waiters);
         }
-        answers.wake(waiters, Result.ok(null));
+        answers.wake(waiters, ModelResult.ok(null));
         return new LatchModel(0, UNSET.counted, UNSET.waiters);
     }
 

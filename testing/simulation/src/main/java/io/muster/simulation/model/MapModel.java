@@ -12,7 +12,7 @@ record MapModel(Map<String, Object> entries) implements Model {
     static final MapModel EMPTY = new MapModel(Map.of());
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         if (request.isRead()) {
             answers.ok(call, read(request));
             return this;
@@ -30,7 +30,7 @@ record MapModel(Map<String, Object> entries) implements Model {
         return new MapModel(next);
     }
 
-    private @Nullable Object read(Request request) {
+    private @Nullable Object read(ModelRequest request) {
         return switch (request.method()) {
             case "get" -> entries.get(request.text(0));
             case "size" -> entries.size();
@@ -39,7 +39,7 @@ record MapModel(Map<String, Object> entries) implements Model {
         };
     }
 
-    private static @Nullable Object change(Map<String, Object> map, Request request) {
+    private static @Nullable Object change(Map<String, Object> map, ModelRequest request) {
         return switch (request.method()) {
             case "put" -> map.put(request.text(0), request.argument(1));
             case "put-if-absent" -> map.putIfAbsent(request.text(0), request.argument(1));
@@ -81,7 +81,7 @@ record MapModel(Map<String, Object> entries) implements Model {
                 });
     }
 
-    private static String operator(Request request, int index) {
+    private static String operator(ModelRequest request, int index) {
         return request.arguments().size() > index ? request.text(index) : "sum";
     }
 }

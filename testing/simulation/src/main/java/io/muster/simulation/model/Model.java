@@ -24,19 +24,19 @@ public interface Model {
     }
 
     /** The state after a call to any method, including those that every type has. */
-    default Model apply(int call, Request request, Answers answers) {
+    default Model apply(int call, ModelRequest request, Answers answers) {
         if (!request.method().equals("delete")) {
             return run(call, request, answers);
         }
         Model fresh = of(request.type());
         // Whether an object exists can't be told from a state that is the same as a new one's.
-        answers.expect(call, result -> result.isOk() && (equals(fresh) || result.equals(Result.ok(true))));
-        answers.wake(waiters(), Result.error(Status.DELETED));
+        answers.expect(call, result -> result.isOk() && (equals(fresh) || result.equals(ModelResult.ok(true))));
+        answers.wake(waiters(), ModelResult.error(Status.DELETED));
         return fresh;
     }
 
     /** The state after a call to one of the type's own methods. */
-    Model run(int call, Request request, Answers answers);
+    Model run(int call, ModelRequest request, Answers answers);
 
     default Collection<Integer> waiters() {
         return List.of();
@@ -47,7 +47,7 @@ public interface Model {
         return this;
     }
 
-    static IllegalArgumentException notModelled(Request request) {
+    static IllegalArgumentException notModelled(ModelRequest request) {
         return new IllegalArgumentException("no model of " + request);
     }
 }

@@ -7,7 +7,7 @@ record QueueModel(List<Object> items, @Override List<Integer> waiters) implement
     static final QueueModel EMPTY = new QueueModel(List.of(), List.of());
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         switch (request.method()) {
             case "size" -> answers.ok(call, items.size());
             case "peek" -> answers.ok(call, items.isEmpty() ? null : items.getFirst());

@@ -5,7 +5,7 @@ import java.util.List;
 /** A deployed type whose {@code add} and {@code take} both count, but {@code take} only from an even count. */
 record TurnModel(long count, @Override List<Integer> waiters) implements Model {
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         if (request.isRead()) {
             answers.ok(call, count);
             return this;

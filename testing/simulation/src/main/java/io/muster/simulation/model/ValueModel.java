@@ -9,7 +9,7 @@ record ValueModel(@Nullable Object value, @Override SortedSet<Integer> waiters) 
     static final ValueModel UNSET = new ValueModel(null, new TreeSet<>());
 
     @Override
-    public Model run(int call, Request request, Answers answers) {
+    public Model run(int call, ModelRequest request, Answers answers) {
         switch (request.method()) {
             case "get" -> answers.ok(call, value);
             case "await" -> {
@@ -33,7 +33,7 @@ record ValueModel(@Nullable Object value, @Override SortedSet<Integer> waiters) 
     }
 
     private Model set(Object next, Answers answers) {
-        answers.wake(waiters, Result.ok(next));
+        answers.wake(waiters, ModelResult.ok(next));
         return new ValueModel(next, UNSET.waiters);
     }
 

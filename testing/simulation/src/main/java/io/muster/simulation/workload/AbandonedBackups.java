@@ -1,6 +1,6 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.protocol.Operation;
 import io.muster.simulation.cluster.Cluster;
@@ -8,7 +8,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import java.util.List;
 
-/** Pauses the groups as a backup does, opens an image that it never fetches, and may not end the pause either. */
+/** Pauses the groups as a backup does, opens a snapshot that it never fetches, and may not end the pause either. */
 public final class AbandonedBackups implements Workload {
     private final Cluster cluster;
     private final Dice dice;

@@ -1,6 +1,6 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Frames;
@@ -9,7 +9,7 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelResult;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -80,7 +80,7 @@ public final class Crowds implements Workload {
     private void insist(SimulatedClient client, Supplier<CompletableFuture<Boolean>> call) {
         client.follow(call.get()).then(result -> {
             Status status = result.status();
-            if (result.equals(Result.ok(true))) {
+            if (result.equals(ModelResult.ok(true))) {
                 if (++released == parties) {
                     cluster.world().count("crowd", "crowd released");
                 }

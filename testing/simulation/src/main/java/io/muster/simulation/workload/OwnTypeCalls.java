@@ -1,12 +1,12 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ public final class OwnTypeCalls implements Workload {
     private void keepCalling(SimulatedClient caller) {
         caller.process().after(dice.chance(0.4) ? 0 : dice.nextLong(200 * MILLISECOND), () -> {
             if (!finishing) {
-                Request request = Request.of(TYPE, dice.pick(objects), dice.pick(METHODS));
+                ModelRequest request = ModelRequest.of(TYPE, dice.pick(objects), dice.pick(METHODS));
                 caller.call(request.isWait() ? request.withWaitLimit(dice.spread(1, 1000) - 1) : request)
                         .then(_ -> keepCalling(caller));
             }
@@ -63,7 +63,7 @@ public final class OwnTypeCalls implements Workload {
         finishing = true;
         if (versionsDeployed > 0) {
             callers.add(cluster.connect("own sweeper", null));
-            objects.forEach(name -> callers.getLast().call(Request.of(TYPE, name, "get")));
+            objects.forEach(name -> callers.getLast().call(ModelRequest.of(TYPE, name, "get")));
         }
     }
 

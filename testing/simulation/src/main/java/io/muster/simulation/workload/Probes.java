@@ -1,6 +1,6 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
@@ -8,7 +8,7 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,12 +43,13 @@ public final class Probes implements Workload {
     }
 
     private void add(SimulatedClient probe) {
-        probe.call(Request.of("counter", counter, "add", dice.between(1, 1_000_000)))
+        probe.call(ModelRequest.of("counter", counter, "add", dice.between(1, 1_000_000)))
                 .then(_ -> soon(probe, this::add));
     }
 
     private void read(SimulatedClient probe) {
-        probe.call(Request.of("counter", counter, "get"), probe.muster().withDeadline(Duration.ofSeconds(2)), null);
+        probe.call(
+                ModelRequest.of("counter", counter, "get"), probe.muster().withDeadline(Duration.ofSeconds(2)), null);
         soon(probe, this::read);
     }
 

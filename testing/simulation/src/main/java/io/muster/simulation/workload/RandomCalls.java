@@ -1,15 +1,15 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class RandomCalls implements Workload {
         });
     }
 
-    private void call(SimulatedClient caller, Request request) {
+    private void call(SimulatedClient caller, ModelRequest request) {
         if (request.isWait() && !request.hasWaitLimit()) {
             if (endlessWaits < MOST_ENDLESS_WAITS) {
                 endlessWaits++;
@@ -84,10 +84,10 @@ public final class RandomCalls implements Workload {
         Muster view =
                 impatient ? caller.muster().withDeadline(Duration.ofMillis(dice.spread(2, 2000))) : caller.muster();
         caller.call(request, view, null).then(result -> {
-            if (result.equals(Result.NO_ANSWER) && !request.isRead()) {
+            if (result.equals(ModelResult.NO_ANSWER) && !request.isRead()) {
                 mayAbandon--;
             }
-            if (result.equals(Result.NO_ANSWER) && request.isRepeatableWait()) {
+            if (result.equals(ModelResult.NO_ANSWER) && request.isRepeatableWait()) {
                 cluster.world().count(caller, "wait made again after a deadline");
                 caller.process().after(dice.nextLong(SECOND), () -> call(caller, request));
             } else if (!result.saysNamespaceIsGone() || dice.chance(0.7)) {

@@ -1,6 +1,6 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
@@ -9,7 +9,7 @@ import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ final class RandomChains implements Workload {
     private long nextNumber = 1;
     private boolean finishing;
 
-    private record Chain(List<List<Request>> stages, List<String> identities) {}
+    private record Chain(List<List<ModelRequest>> stages, List<String> identities) {}
 
     RandomChains(Cluster cluster, @Nullable Namespace namespace, String name, RandomRequests requests, long meanPause) {
         this.cluster = cluster;
@@ -93,7 +93,7 @@ final class RandomChains implements Workload {
     private Chain draw() {
         long limit = dice.chance(0.02) ? CallHeader.NO_WAIT_LIMIT : dice.spread(1, 500) - 1;
         boolean lengthy = dice.chance(0.1); // Its node sends the first replies before it has ended.
-        List<Request> calls = Stream.generate(requests::next)
+        List<ModelRequest> calls = Stream.generate(requests::next)
                 .filter(request -> !lengthy || !request.isWait())
                 .limit(lengthy ? 30 : dice.between(1, 5))
                 .map(request -> request.isWait() ? request.withWaitLimit(limit) : request)
@@ -102,7 +102,7 @@ final class RandomChains implements Workload {
                 .mapToObj(number -> SimulatedClient.identity(name, number))
                 .toList();
         nextNumber += calls.size();
-        List<List<Request>> stages = new ArrayList<>();
+        List<List<ModelRequest>> stages = new ArrayList<>();
         List<List<String>> stageIdentities = new ArrayList<>();
         double sideBySideChance = dice.oneOf(0, 5, 9) / 10.0;
         for (int from = 0, to = 1; to <= calls.size(); to++) {

@@ -1,7 +1,7 @@
 package io.muster.simulation.workload;
 
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,12 +25,12 @@ public final class RandomRequests {
     private long unique;
 
     record Target(String type, String name, int parties) {
-        Request call(String method, Object... arguments) {
-            return Request.of(type, name, method, arguments);
+        ModelRequest call(String method, Object... arguments) {
+            return ModelRequest.of(type, name, method, arguments);
         }
 
-        Request look() {
-            return Request.lookAt(type, name);
+        ModelRequest look() {
+            return ModelRequest.lookAt(type, name);
         }
     }
 
@@ -50,7 +50,7 @@ public final class RandomRequests {
         return targets;
     }
 
-    public Request next() {
+    public ModelRequest next() {
         Target target = dice.pick(targets);
         if (dice.chance(readShare)) {
             return target.look();
@@ -70,7 +70,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request changeCounter(Target counter) {
+    private ModelRequest changeCounter(Target counter) {
         return switch (dice.nextInt(12)) {
             case 0 -> counter.call("set", ++unique * 1000);
             case 1 -> counter.call("compare-and-set", unique * 1000, ++unique * 1000);
@@ -80,7 +80,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request changeMap(Target map) {
+    private ModelRequest changeMap(Target map) {
         String key = dice.pick(KEYS);
         return switch (dice.nextInt(16)) {
             case 0 -> map.call("put", key, ++unique);
@@ -103,7 +103,7 @@ public final class RandomRequests {
                 .toArray());
     }
 
-    private Request changeLatch(Target latch) {
+    private ModelRequest changeLatch(Target latch) {
         return switch (dice.nextInt(4)) {
             case 0 -> latch.call("init", latch.parties);
             case 1 -> latch.call("count-down");
@@ -112,7 +112,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request changeBarrier(Target barrier) {
+    private ModelRequest changeBarrier(Target barrier) {
         int parties = dice.chance(0.15) ? dice.between(1, 3) : barrier.parties;
         return switch (dice.nextInt(8)) {
             case 0 -> barrier.call("arrive", parties);
@@ -123,7 +123,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request changeAllreduce(Target allreduce) {
+    private ModelRequest changeAllreduce(Target allreduce) {
         long round = dice.spread(1, 12) - 1;
         int parties = dice.chance(0.05) ? 1 : allreduce.parties;
         int party = dice.nextInt(parties);
@@ -152,7 +152,7 @@ public final class RandomRequests {
         return drawn;
     }
 
-    private Request changeValue(Target value) {
+    private ModelRequest changeValue(Target value) {
         return switch (dice.nextInt(4)) {
             case 0 -> value.call("set", ++unique);
             case 1 -> value.call("compare-and-set", unique, ++unique);
@@ -161,7 +161,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request changeQueue(Target queue) {
+    private ModelRequest changeQueue(Target queue) {
         return switch (dice.nextInt(4)) {
             case 0, 1 -> queue.call("put", ++unique);
             case 2 -> queue.call("poll");
@@ -169,7 +169,7 @@ public final class RandomRequests {
         };
     }
 
-    private Request waiting(Request request) {
+    private ModelRequest waiting(ModelRequest request) {
         return dice.chance(0.2) ? request : request.withWaitLimit(dice.spread(1, 1000) - 1);
     }
 }

@@ -1,12 +1,12 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
 import io.muster.protocol.NdArray;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -48,7 +48,7 @@ public final class Stampedes implements Workload {
     }
 
     private void prepare() {
-        Request first = switch (dice.nextInt(8)) {
+        ModelRequest first = switch (dice.nextInt(8)) {
             case 0 ->
                 request(
                         "put",
@@ -57,8 +57,8 @@ public final class Stampedes implements Workload {
                                 : filled(LENGTH, Long.MAX_VALUE - dice.nextLong(6L * largestCount)));
             case 1 ->
                 request("put", arrays != null ? NdArray.of(new int[1]) : filled(dice.oneOf(LENGTH, LENGTH + 1), -5));
-            case 2, 3 -> Request.of("map", map, "remove", "sums");
-            default -> Request.of("map", map, "get", "sums");
+            case 2, 3 -> ModelRequest.of("map", map, "remove", "sums");
+            default -> ModelRequest.of("map", map, "get", "sums");
         };
         callers.getFirst().call(first).then(_ -> stampede());
     }
@@ -69,9 +69,9 @@ public final class Stampedes implements Workload {
         boolean together = dice.chance(0.2);
         for (int i = unanswered; i > 0; i--) {
             Object operand = arrays != null ? arrays.operand() : histogram();
-            Request merge = together
-                    ? Request.of("map", map, "merge-all", Map.of("sums", operand, "count-" + i % 2, i), op)
-                    : Request.of("map", map, "merge", "sums", operand, op);
+            ModelRequest merge = together
+                    ? ModelRequest.of("map", map, "merge-all", Map.of("sums", operand, "count-" + i % 2, i), op)
+                    : ModelRequest.of("map", map, "merge", "sums", operand, op);
             dice.pick(callers).call(merge).then(_ -> {
                 if (--unanswered == 0) {
                     check();
@@ -82,7 +82,7 @@ public final class Stampedes implements Workload {
 
     private void check() {
         SimulatedClient reader = callers.getLast();
-        reader.call(Request.lookAt("map", map)).then(_ -> {
+        reader.call(ModelRequest.lookAt("map", map)).then(_ -> {
             finished = finishing;
             if (!finished && dice.chance(0.2)) {
                 allreduce();
@@ -100,7 +100,7 @@ public final class Stampedes implements Workload {
         for (int party = 0; party < parties; party++) {
             Vector vector = spoiled(dice.longs(LENGTH / 4, -1L << 40, 1L << 40).toArray());
             dice.pick(callers)
-                    .call(Request.of("allreduce", name, "reduce", parties, party, 0, "sum", vector)
+                    .call(ModelRequest.of("allreduce", name, "reduce", parties, party, 0, "sum", vector)
                             .withWaitLimit(2000))
                     .then(_ -> {
                         if (--unanswered == 0) {
@@ -127,8 +127,8 @@ public final class Stampedes implements Workload {
                 .toArray());
     }
 
-    private Request request(String method, Object vector) {
-        return Request.of("map", map, method, "sums", vector);
+    private ModelRequest request(String method, Object vector) {
+        return ModelRequest.of("map", map, method, "sums", vector);
     }
 
     private static Vector filled(int length, long value) {

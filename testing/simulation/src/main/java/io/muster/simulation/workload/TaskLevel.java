@@ -10,7 +10,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ final class TaskLevel {
     private final int length;
     private final Map<Long, Integer> taskOfAttempt = new HashMap<>();
     private final Map<Long, String> workerOfAttempt = new HashMap<>();
-    private @Nullable Result firstSeen;
+    private @Nullable ModelResult firstSeen;
 
     TaskLevel(String name, int count, World world, Dice dice) {
         this.name = name;
@@ -92,7 +92,7 @@ final class TaskLevel {
     }
 
     /** Checks how the level ended for this client, and then goes on. */
-    void check(Result ending, SimulatedClient client, Runnable next) {
+    void check(ModelResult ending, SimulatedClient client, Runnable next) {
         require(ending.isOk(), client + " ended with " + ending);
         Muster muster = client.muster();
         List<CompletableFuture<@Nullable Object>> reads = List.of(
@@ -122,7 +122,7 @@ final class TaskLevel {
         return merges;
     }
 
-    private void check(Result seen) {
+    private void check(ModelResult seen) {
         require(firstSeen == null || firstSeen.equals(seen), "changed after its end: " + firstSeen + ", then " + seen);
         firstSeen = seen;
         List<?> values = (List<?>) requireNonNull(seen.value());

@@ -1,16 +1,16 @@
 package io.muster.simulation.workload;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.client.Namespace;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,8 +29,8 @@ public final class TrainingRun implements Workload {
     private final Namespace namespace;
     private final Plan plan;
     private final double mishapChance;
-    private final List<Worker> runs = new ArrayList<>();
-    private final List<Worker> frozen = new ArrayList<>();
+    private final List<TrainingWorker> runs = new ArrayList<>();
+    private final List<TrainingWorker> frozen = new ArrayList<>();
     private final BitSet done = new BitSet();
     private boolean finishing;
     private boolean dropping;
@@ -89,17 +89,18 @@ public final class TrainingRun implements Workload {
     }
 
     private void launch(int worker) {
-        runs.add(new Worker(this, cluster.connectAs("worker-" + worker, namespace), worker, plan, dice.split()));
+        runs.add(
+                new TrainingWorker(this, cluster.connectAs("worker-" + worker, namespace), worker, plan, dice.split()));
     }
 
     /** The platform may strike just before the call leaves, while it is under way, or just after its answer. */
-    void beforeCall(Worker run) {
+    void beforeCall(TrainingWorker run) {
         if (!finishing && dice.chance(mishapChance)) {
             run.client().process().after(dice.spread(1, 200 * MILLISECOND), () -> strike(run));
         }
     }
 
-    private void strike(Worker run) {
+    private void strike(TrainingWorker run) {
         switch (finishing ? -1 : dice.nextInt(4)) {
             case 0, 1 -> {
                 world.count(run.client(), "worker killed");
@@ -115,7 +116,7 @@ public final class TrainingRun implements Workload {
     }
 
     /** The platform gives up on it and runs it again. It thaws minutes later by its own clock, if not after the end. */
-    private void freeze(Worker run) {
+    private void freeze(TrainingWorker run) {
         world.count(run.client(), "worker frozen");
         run.client().process().pause();
         frozen.add(run);
@@ -125,7 +126,7 @@ public final class TrainingRun implements Workload {
         }
     }
 
-    private void thaw(Worker run) {
+    private void thaw(TrainingWorker run) {
         if (frozen.remove(run)) {
             world.count(run.client(), dropped ? "worker thawed after its namespace had gone" : "worker thawed");
             run.client().process().jumpClock(dice.nextLong(10 * MINUTE));
@@ -133,27 +134,27 @@ public final class TrainingRun implements Workload {
         }
     }
 
-    void count(Worker run, String event) {
+    void count(TrainingWorker run, String event) {
         world.count(run.client(), event);
     }
 
-    void runAgain(Worker run) {
+    void runAgain(TrainingWorker run) {
         run.client().kill();
         world.after(dice.spread(MILLISECOND, SECOND), () -> launch(run.number()));
     }
 
-    void completed(Worker run) {
+    void completed(TrainingWorker run) {
         done.set(run.number());
         if (done.cardinality() == plan.workers && !dropping) {
             dropping = true;
             cluster.connect("driver", namespace)
-                    .call(Request.of("counter", "trees", "get"))
+                    .call(ModelRequest.of("counter", "trees", "get"))
                     .then(this::endRun);
         }
     }
 
-    private void endRun(Result claimed) {
-        if (!claimed.equals(Result.ok(plan.workers * plan.rounds))) {
+    private void endRun(ModelResult claimed) {
+        if (!claimed.equals(ModelResult.ok(plan.workers * plan.rounds))) {
             throw new Violation(claimed + " trees were claimed under " + plan);
         }
         world.count("driver", "training run completed");

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Each story is good up to its last line, and bad from there. */
 class HistoryTest {
     private static final long RUN = 7;
-    private static final Request ADD = Request.of("counter", "trees", "add", 1);
-    private static final Request GET = Request.of("counter", "trees", "get");
-    private static final Request AWAIT = Request.of("barrier", "step", "await", 2);
+    private static final ModelRequest ADD = ModelRequest.of("counter", "trees", "add", 1);
+    private static final ModelRequest GET = ModelRequest.of("counter", "trees", "get");
+    private static final ModelRequest AWAIT = ModelRequest.of("barrier", "step", "await", 2);
 
     private final History history = new History();
 
@@ -77,19 +77,19 @@ class HistoryTest {
 
     @Test
     void unknownArrivalsTogetherMayOpenABarrier() {
-        send(Request.of("barrier", "step", "await", 3, 1, 0));
-        send(Request.of("barrier", "step", "await", 3, 2, 0));
-        call(Request.of("barrier", "step", "await", 3, 0, 0), 0);
-        send(Request.of("barrier", "step", "await", 3, 1, 1));
-        isBrokenBy(() -> call(Request.of("barrier", "step", "await", 3, 0, 1), 1), "not linearizable");
+        send(ModelRequest.of("barrier", "step", "await", 3, 1, 0));
+        send(ModelRequest.of("barrier", "step", "await", 3, 2, 0));
+        call(ModelRequest.of("barrier", "step", "await", 3, 0, 0), 0);
+        send(ModelRequest.of("barrier", "step", "await", 3, 1, 1));
+        isBrokenBy(() -> call(ModelRequest.of("barrier", "step", "await", 3, 0, 1), 1), "not linearizable");
     }
 
     @Test
     void manyUnknownTakesDoNotHideAnOrder() {
-        Request take = Request.of("queue", "jobs", "take");
+        ModelRequest take = ModelRequest.of("queue", "jobs", "take");
         IntStream.range(0, 30).forEach(limit -> send(take.withWaitLimit(limit)));
-        Attempt early = send(Request.of("queue", "jobs", "put", 1));
-        answer(send(Request.of("queue", "jobs", "put", 2)), 1);
+        Attempt early = send(ModelRequest.of("queue", "jobs", "put", 1));
+        answer(send(ModelRequest.of("queue", "jobs", "put", 2)), 1);
         answer(early, 1);
         call(take, 1);
         assertThatCode(history::check).doesNotThrowAnyException();
@@ -100,7 +100,7 @@ class HistoryTest {
         IntStream.range(0, 30).forEach(round -> send(contribution(0, round, 5)));
         fail(send(contribution(0, 0, 1)), Status.FAILED);
         call(contribution(1, 0, 2), null);
-        call(Request.of("allreduce", "sums", "total", 0), Vector.of(7));
+        call(ModelRequest.of("allreduce", "sums", "total", 0), Vector.of(7));
         assertThatCode(history::check).doesNotThrowAnyException();
     }
 
@@ -128,8 +128,8 @@ class HistoryTest {
 
     @Test
     void aLostMergeIsFound() {
-        Request merge = Request.of("map", "stats", "merge", "root", Vector.of(1, 2));
-        Request all = Request.of("map", "stats", "all");
+        ModelRequest merge = ModelRequest.of("map", "stats", "merge", "root", Vector.of(1, 2));
+        ModelRequest all = ModelRequest.of("map", "stats", "all");
         call(merge, null);
         call(all, Map.of("root", Vector.of(1, 2)));
         call(merge, null);
@@ -164,34 +164,34 @@ class HistoryTest {
 
     @Test
     void aNamedPartyCountsOnceHoweverOftenItArrives() {
-        Request ada = Request.of("barrier", "step", "await", 2, "ada", 0);
+        ModelRequest ada = ModelRequest.of("barrier", "step", "await", 2, "ada", 0);
         send(ada);
         isBrokenBy(() -> call(ada, 0), "not linearizable");
     }
 
     @Test
     void aLatchOpensOnlyAtZero() {
-        call(Request.of("latch", "done", "init", 2), true);
-        Attempt waiter = send(Request.of("latch", "done", "await"));
-        call(Request.of("latch", "done", "count-down", "ada"), 1);
-        call(Request.of("latch", "done", "count-down", "ada"), 1);
+        call(ModelRequest.of("latch", "done", "init", 2), true);
+        Attempt waiter = send(ModelRequest.of("latch", "done", "await"));
+        call(ModelRequest.of("latch", "done", "count-down", "ada"), 1);
+        call(ModelRequest.of("latch", "done", "count-down", "ada"), 1);
         isBrokenBy(() -> answer(waiter, null), "not linearizable");
     }
 
     @Test
     void aDeletedValueDoesNotReleaseItsWaiters() {
-        Attempt first = send(Request.of("value", "model", "await"));
-        Attempt second = send(Request.of("value", "model", "await"));
-        call(Request.of("value", "model", "delete"), true);
+        Attempt first = send(ModelRequest.of("value", "model", "await"));
+        Attempt second = send(ModelRequest.of("value", "model", "await"));
+        call(ModelRequest.of("value", "model", "delete"), true);
         fail(first, Status.DELETED);
         isBrokenBy(() -> answer(second, 5), "not linearizable");
     }
 
     @Test
     void aQueueHandsOutEachItemOnce() {
-        Attempt first = send(Request.of("queue", "work", "take"));
-        Attempt second = send(Request.of("queue", "work", "take"));
-        send(Request.of("queue", "work", "put", 5));
+        Attempt first = send(ModelRequest.of("queue", "work", "take"));
+        Attempt second = send(ModelRequest.of("queue", "work", "take"));
+        send(ModelRequest.of("queue", "work", "put", 5));
         answer(first, 5);
         isBrokenBy(() -> answer(second, 5), "not linearizable");
     }
@@ -200,7 +200,7 @@ class HistoryTest {
     void aNamespaceEndsAtOneInstantForAllItsObjects() {
         history.dropAsked(RUN);
         Attempt overlapping = send(ADD);
-        fail(send(Request.of("counter", "other", "get")), Status.NO_NAMESPACE);
+        fail(send(ModelRequest.of("counter", "other", "get")), Status.NO_NAMESPACE);
         answer(overlapping, 1);
         isBrokenBy(() -> call(GET, 1), "namespace was gone");
     }
@@ -252,23 +252,23 @@ class HistoryTest {
         assertThatThrownBy(history::check).isInstanceOf(Violation.class).hasMessageContaining(complaint);
     }
 
-    private static Request contribution(int party, int round, long value) {
-        return Request.of("allreduce", "sums", "contribute", 2, party, round, "sum", Vector.of(value));
+    private static ModelRequest contribution(int party, int round, long value) {
+        return ModelRequest.of("allreduce", "sums", "contribute", 2, party, round, "sum", Vector.of(value));
     }
 
-    private Attempt send(Request request) {
+    private Attempt send(ModelRequest request) {
         return history.sent("someone", RUN, null, request);
     }
 
-    private void call(Request request, Object value) {
+    private void call(ModelRequest request, Object value) {
         answer(send(request), value);
     }
 
     private void answer(Attempt attempt, Object value) {
-        history.answered(attempt, Result.ok(value));
+        history.answered(attempt, ModelResult.ok(value));
     }
 
     private void fail(Attempt attempt, Status status) {
-        history.answered(attempt, Result.error(status));
+        history.answered(attempt, ModelResult.error(status));
     }
 }

@@ -1,7 +1,7 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -10,8 +10,8 @@ import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.relay.Session;
-import io.muster.placement.Joining;
-import io.muster.placement.Member;
+import io.muster.placement.directory.Joining;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -20,8 +20,8 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.simulation.cluster.PeerNetwork.Packet;
 import io.muster.simulation.cluster.RunningNode;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import io.muster.simulation.kernel.Dice;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ class BadBytesTest extends Story {
 
     @ParameterizedTest
     @EnumSource(names = {"CLIENT", "OPERATOR"})
-    void j2_noFrameFromAClientHaltsANode(Role.Rank rank) {
+    void noFrameFromAClientHaltsANode(Role.Rank rank) {
         Role role = new Role(rank, null, () -> false);
         Dice dice = new Dice(rank.name().hashCode());
         for (int round = 0; round < 10 * ROUNDS; round++) {
@@ -112,7 +112,7 @@ class BadBytesTest extends Story {
     void everyPromiseWasKept() {}
 
     @Test
-    void e5_aFirstAttemptStampedInTheFutureIsTurnedBack() {
+    void aFirstAttemptStampedInTheFutureIsTurnedBack() {
         Session session = relay.open(new Recorder(), _ -> Role.CLIENT);
         ByteWriter frame = new ByteWriter().u8(Frames.CALL).varint(1);
         CallHeader.generated(frame, 0, 0, CallHeader.NO_WAIT_LIMIT, 1, 2, 1, 1, 3_600_000);
@@ -125,7 +125,7 @@ class BadBytesTest extends Story {
     }
 
     @Test
-    void j2_malformedCallsFromAPeerDoNotPoisonTheLog() {
+    void malformedCallsFromAPeerDoNotPoisonTheLog() {
         add(1);
         // Cluster time and epochs, then three bytes that claim to be writes for the group.
         byte[] packet = new ByteWriter()

@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.SHARED_RESULTS_MISSED;
-import static io.muster.node.PathEvent.SHARED_RESULTS_REUSED;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.node.status.PathEvent.SHARED_RESULTS_MISSED;
+import static io.muster.node.status.PathEvent.SHARED_RESULTS_REUSED;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
-import io.muster.simulation.cluster.PeerNetwork.Packet;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,8 +93,8 @@ class BulkStoriesTest extends CombiningStory {
         return packets;
     }
 
-    private static Request put(int version) {
-        return Request.of("map", TOTAL.name(), "put", "sums", large(version));
+    private static ModelRequest put(int version) {
+        return ModelRequest.of("map", TOTAL.name(), "put", "sums", large(version));
     }
 
     private static Vector large(int version) {

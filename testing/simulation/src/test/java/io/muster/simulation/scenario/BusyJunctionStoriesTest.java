@@ -1,15 +1,15 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -37,7 +37,7 @@ class BusyJunctionStoriesTest extends Story {
     }
 
     @Test
-    void f1_callsTakeTheJunctionOnlyWhileTheirNodeIsBusy() {
+    void callsTakeTheJunctionOnlyWhileTheirNodeIsBusy() {
         keepCalling(20);
         assertThat(firstHops()).containsExactly(a);
         callsEvery10Millis = 30;

@@ -1,21 +1,21 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A backup needs a snapshot of a group that is under load, just as the primary has begun to save one at leisure. */
+/** A follower needs a snapshot of a group that is under load, just as the primary has begun to save one at leisure. */
 class BusyRefillTest extends Story {
     private static final long LOG_LIMIT_BYTES = 16 << 20;
     private static final String VALUE = "x".repeat(16 << 10);
@@ -65,7 +65,7 @@ class BusyRefillTest extends Story {
     }
 
     private void set(String name) {
-        assertReturns(writer.call(Request.of("value", name, "set", VALUE)), null);
+        assertReturns(writer.call(ModelRequest.of("value", name, "set", VALUE)), null);
     }
 
     private long millisUntil(BooleanSupplier goal) {

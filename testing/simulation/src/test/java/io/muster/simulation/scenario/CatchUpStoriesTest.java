@@ -1,14 +1,14 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

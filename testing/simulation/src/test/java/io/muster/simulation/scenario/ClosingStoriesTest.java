@@ -1,10 +1,10 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.protocol.CallHeader;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import org.junit.jupiter.api.Test;
 
 class ClosingStoriesTest extends Story {
@@ -13,19 +13,20 @@ class ClosingStoriesTest extends Story {
     @Test
     void anItemThatNobodyCollectedGoesToTheBackOfItsQueueThroughAFailover() {
         SimulatedClient hasty = clientOf(b);
-        cluster.history().sent(hasty.toString(), CallHeader.DEFAULT_NAMESPACE, null, Request.of("queue", JOBS, "take"));
+        cluster.history()
+                .sent(hasty.toString(), CallHeader.DEFAULT_NAMESPACE, null, ModelRequest.of("queue", JOBS, "take"));
         var take = hasty.muster().queue(JOBS).takeAsync();
         world.runFor(SECOND);
         take.cancel(false);
-        assertReturns(send(Request.of("queue", JOBS, "put", 1)), 0);
-        assertReturns(send(Request.of("queue", JOBS, "put", 2)), 1);
+        assertReturns(send(ModelRequest.of("queue", JOBS, "put", 1)), 0);
+        assertReturns(send(ModelRequest.of("queue", JOBS, "put", 2)), 1);
 
         a.crash();
         cluster.history().giveBacks.closing(hasty.toString());
         hasty.muster().close();
         world.runFor(5 * SECOND);
         a.start();
-        assertReturns(send(Request.of("queue", JOBS, "poll")), 2);
-        assertReturns(send(Request.of("queue", JOBS, "poll")), 1);
+        assertReturns(send(ModelRequest.of("queue", JOBS, "poll")), 2);
+        assertReturns(send(ModelRequest.of("queue", JOBS, "poll")), 1);
     }
 }

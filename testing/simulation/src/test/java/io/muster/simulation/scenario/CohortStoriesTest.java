@@ -1,7 +1,7 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.COMBINED_CALLS_SENT;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_SENT;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;

@@ -1,18 +1,18 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
-import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
-import static io.muster.node.PathEvent.MEMBERS_SENT_BACK;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.node.status.PathEvent.MEMBERS_SENT_BACK;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.link.JunctionSettings;
+import io.muster.node.env.JunctionSettings;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

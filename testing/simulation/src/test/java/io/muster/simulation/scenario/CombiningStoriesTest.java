@@ -1,29 +1,29 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.CALLS_COMBINED;
-import static io.muster.node.PathEvent.CALLS_KEPT_APART;
-import static io.muster.node.PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY;
-import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
-import static io.muster.node.PathEvent.COMBINED_CALLS_SENT;
-import static io.muster.node.PathEvent.MEMBERS_PROBED;
-import static io.muster.node.PathEvent.MEMBERS_SENT_BACK;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.node.status.PathEvent.CALLS_COMBINED;
+import static io.muster.node.status.PathEvent.CALLS_KEPT_APART;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_SENT;
+import static io.muster.node.status.PathEvent.MEMBERS_PROBED;
+import static io.muster.node.status.PathEvent.MEMBERS_SENT_BACK;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
-import io.muster.node.Lane;
-import io.muster.node.combine.CombinedView;
+import io.muster.node.env.Lane;
+import io.muster.node.wire.CombinedView;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,7 +160,7 @@ class CombiningStoriesTest extends CombiningStory {
     void exactlyTheMembersThatFitSucceed() {
         long[] nearlyFull = times(0).elements();
         nearlyFull[0] = Long.MIN_VALUE - times(2).elements()[0];
-        call(Request.of("map", MERGE.name(), "put", "sums", Vector.of(nearlyFull)));
+        call(ModelRequest.of("map", MERGE.name(), "put", "sums", Vector.of(nearlyFull)));
 
         List<Answer> merges = callAll(workers(EACH, this::clientOnlyOf, d), MERGE);
         assertThat(merges.stream().map(merge -> resultOf(merge).status()))
@@ -263,8 +263,8 @@ class CombiningStoriesTest extends CombiningStory {
                 2 * ((1L << 60) + 11));
     }
 
-    private static Request reduce(int party) {
-        return Request.of("allreduce", TAG + "sum", "reduce", EACH + 1, party, 0, "sum", times(1));
+    private static ModelRequest reduce(int party) {
+        return ModelRequest.of("allreduce", TAG + "sum", "reduce", EACH + 1, party, 0, "sum", times(1));
     }
 
     private SimulatedClient named(String name) {

@@ -1,13 +1,13 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.PathEvent;
+import io.muster.node.status.PathEvent;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.Objects;
@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /** Rounds in which workers merge the same signed vector at the same instant. */
 abstract class CombiningStory extends Story {
-    static final Request MERGE = Request.of("map", TAG + "stats", "merge", "sums", times(1));
-    static final Request TOTAL = Request.of("map", TAG + "stats", "get", "sums");
+    static final ModelRequest MERGE = ModelRequest.of("map", TAG + "stats", "merge", "sums", times(1));
+    static final ModelRequest TOTAL = ModelRequest.of("map", TAG + "stats", "get", "sums");
 
     static Vector times(long merges) {
         return Vector.of(
@@ -35,7 +35,7 @@ abstract class CombiningStory extends Story {
         return workers;
     }
 
-    List<Answer> callAll(List<SimulatedClient> workers, Request request) {
+    List<Answer> callAll(List<SimulatedClient> workers, ModelRequest request) {
         return together(
                 () -> workers.stream().map(worker -> worker.call(request)).toList());
     }

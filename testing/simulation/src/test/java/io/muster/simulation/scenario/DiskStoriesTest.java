@@ -1,16 +1,16 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,12 +19,12 @@ import org.junit.jupiter.api.Test;
 
 class DiskStoriesTest extends Story {
     @Test
-    void d1_anEmptyDiskDoesNotHelpElectAReplicaThatIsBehind() {
+    void anEmptyDiskDoesNotHelpElectAReplicaThatIsBehind() {
         loseTheOnlyOtherCopy(() -> wipe(b));
     }
 
     @Test
-    void d2_norDoesAnOldDisk() {
+    void norDoesAnOldDisk() {
         MemoryDisk.Copy old = b.drive().disk().copy();
         loseTheOnlyOtherCopy(() -> {
             b.crash();
@@ -51,7 +51,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d2_aClusterThatLostPowerEverywhereRecoversByItself() {
+    void aClusterThatLostPowerEverywhereRecoversByItself() {
         add(3);
         cluster.members().forEach(Machine::cutPower);
         cluster.members().forEach(Machine::start);
@@ -59,7 +59,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d3_aReplicaThatForgotItsVoteDoesNotRecoverFromTheDeposedPrimaryAlone() {
+    void aReplicaThatForgotItsVoteDoesNotRecoverFromTheDeposedPrimaryAlone() {
         SimulatedClient deposedClient = clientOnlyOf(a);
         assertReturns(deposedClient.call(GET), 0);
         Cut isolation = network.drop(around(a));
@@ -79,7 +79,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d4_aReplicaKilledWhileItIsRefilledStillDoesNotVote() {
+    void aReplicaKilledWhileItIsRefilledStillDoesNotVote() {
         wipe(b);
         add(5);
         b.start();
@@ -104,7 +104,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d5_twoEmptyDisksServeNothing() {
+    void twoEmptyDisksServeNothing() {
         add(3);
         world.runFor(SECOND);
         c.crash();
@@ -122,7 +122,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d6_aTornLastWriteIsNoDamage() {
+    void aTornLastWriteIsNoDamage() {
         keepAdding(MILLISECOND);
         for (int i = 0; i < 10; i++) {
             until(b, Moment.ENTRY_LOGGED);
@@ -135,7 +135,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d6_aFlippedBitIsRepairedFromPeersBeforeTheReplicaVotes() {
+    void aFlippedBitIsRepairedFromPeersBeforeTheReplicaVotes() {
         loseTheOnlyOtherCopy(() -> {
             b.crash();
             MemoryDisk disk = b.drive().disk();
@@ -145,7 +145,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d7_whatWasAcknowledgedSurvivesPowerLossEverywhereAtThatInstant() {
+    void whatWasAcknowledgedSurvivesPowerLossEverywhereAtThatInstant() {
         for (int added = 1; added <= 10; added++) {
             assertReturns(send(ADD), added);
             cluster.members().forEach(Machine::cutPower);
@@ -155,7 +155,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d7_aFailedSyncStopsTheNodeAndIsNeverAcknowledged() {
+    void aFailedSyncStopsTheNodeAndIsNeverAcknowledged() {
         c.crash();
         b.drive().disk().failNextSync();
         Answer add = clientOf(a).call(ADD);
@@ -169,7 +169,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d8_aQuietGroupDoesNotPinTheSharedLog() {
+    void aQuietGroupDoesNotPinTheSharedLog() {
         cluster.operator().createNamespace("in-the-quiet-directory", _ -> {});
         add(2000);
         world.runFor(SECOND);
@@ -181,7 +181,7 @@ class DiskStoriesTest extends Story {
     }
 
     @Test
-    void d9_replicasAgreeAfterManyKillsUnderLoad() {
+    void replicasAgreeAfterManyKillsUnderLoad() {
         IntStream.range(0, 3).forEach(_ -> keepAdding(10 * MILLISECOND));
         for (int kill = 0; kill < 15; kill++) {
             Machine victim = cluster.machineOf(kill % 3);

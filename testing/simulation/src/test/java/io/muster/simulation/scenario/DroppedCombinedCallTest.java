@@ -1,15 +1,15 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.MEMBERS_PROBED;
-import static io.muster.node.PathEvent.MEMBERS_SENT_BACK;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.node.status.PathEvent.MEMBERS_PROBED;
+import static io.muster.node.status.PathEvent.MEMBERS_SENT_BACK;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,20 +1,20 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
 import org.junit.jupiter.api.Test;
 
 class ExactlyOnceStoriesTest extends Story {
-    private static final Request AWAIT = Request.of("barrier", TAG + "step", "await", 2);
+    private static final ModelRequest AWAIT = ModelRequest.of("barrier", TAG + "step", "await", 2);
 
     @Override
     Setup setup() {
@@ -22,7 +22,7 @@ class ExactlyOnceStoriesTest extends Story {
     }
 
     @Test
-    void e1_aRetryAfterThePrimaryDiedGetsTheOriginalResult() {
+    void aRetryAfterThePrimaryDiedGetsTheOriginalResult() {
         Answer unheard = callAndLoseTheReply(clientOf(a), ADD);
         a.crash();
         assertReturns(send(ADD), 2);
@@ -32,7 +32,7 @@ class ExactlyOnceStoriesTest extends Story {
     }
 
     @Test
-    void e1_alsoWhenEveryReplicaWasRebuiltFromASnapshot() {
+    void alsoWhenEveryReplicaWasRebuiltFromASnapshot() {
         SimulatedClient client = clientOf(a);
         Answer unheard = callAndLoseTheReply(client, ADD);
         client.process().pause();
@@ -46,7 +46,7 @@ class ExactlyOnceStoriesTest extends Story {
     }
 
     @Test
-    void e2_aRetryAfterItsRecordIsGoneIsRefusedAsUnknown() {
+    void aRetryAfterItsRecordIsGoneIsRefusedAsUnknown() {
         SimulatedClient client = clientOf(a);
         Answer unheard = callAndLoseTheReply(client, ADD);
         client.process().pause();
@@ -58,7 +58,7 @@ class ExactlyOnceStoriesTest extends Story {
     }
 
     @Test
-    void e6_aJumpOfThePrimarysClockForgetsNobody() {
+    void aJumpOfThePrimarysClockForgetsNobody() {
         SimulatedClient client = clientOf(a);
         Answer unheard = callAndLoseTheReply(client, ADD);
         client.process().pause();
@@ -70,7 +70,7 @@ class ExactlyOnceStoriesTest extends Story {
     }
 
     @Test
-    void e6_norDoesALongTimeWithoutAPrimary() {
+    void norDoesALongTimeWithoutAPrimary() {
         Answer waiter = send(AWAIT);
         SimulatedClient client = clientOf(a);
         Answer unheard = callAndLoseTheReply(client, ADD);

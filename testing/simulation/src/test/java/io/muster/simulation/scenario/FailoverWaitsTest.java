@@ -1,9 +1,9 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.cluster.PeerNetwork.between;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import org.junit.jupiter.api.Test;
 
 /** The worst wait, in simulated time, of callers on every node while the primary fails. It is all timeouts. */

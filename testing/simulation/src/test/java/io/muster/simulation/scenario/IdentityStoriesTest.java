@@ -1,18 +1,18 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.fault.Recreation;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -29,7 +29,7 @@ class JunctionStoriesTest extends Story {
     }
 
     @Test
-    void f1_aPrimaryHearsEveryNodesCallsOnFewLinks() {
+    void aPrimaryHearsEveryNodesCallsOnFewLinks() {
         Set<Machine> senders = new HashSet<>();
         network.drop(packet -> {
             if (packet.to().equals(a) && packet.lane() == Lane.DATA) {
@@ -44,7 +44,7 @@ class JunctionStoriesTest extends Story {
     }
 
     @Test
-    void f2_aFailoverOpensNoLinksOutsideTheSquare() {
+    void aFailoverOpensNoLinksOutsideTheSquare() {
         List<SimulatedClient> clients = cluster.machines().stream()
                 .filter(home -> !home.equals(a))
                 .map(this::clientOnlyOf)

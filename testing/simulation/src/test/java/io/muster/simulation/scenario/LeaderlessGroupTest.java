@@ -1,21 +1,22 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
-import io.muster.state.Slots;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.state.core.Slots;
 import org.junit.jupiter.api.Test;
 
 /** B holds two groups. One loses its majority with a call in B's log, and the other goes on. */
 class LeaderlessGroupTest extends Story {
     private static final long LOG_LIMIT_BYTES = 1 << 20;
-    private static final Request SET = Request.of("value", tagIn(0, Slots.COUNT / 4), "set", "x".repeat(4 << 10));
+    private static final ModelRequest SET =
+            ModelRequest.of("value", tagIn(0, Slots.COUNT / 4), "set", "x".repeat(4 << 10));
 
     @Override
     Setup setup() {

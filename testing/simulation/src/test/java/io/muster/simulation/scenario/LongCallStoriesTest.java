@@ -1,6 +1,6 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Status;
@@ -28,7 +28,7 @@ class LongCallStoriesTest extends Story {
         assertReturns(client.follow(client.muster().value("model").getAsync()), null);
 
         assertReturns(client.follow(client.muster().value("first").deleteAsync()), true);
-        world.runFor(SECOND); // Until the backups have offered the room.
+        world.runFor(SECOND); // Until the followers have offered the room.
         assertReturns(set(client, "model", 17 << 20), null);
     }
 

@@ -1,9 +1,9 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -11,7 +11,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,7 +42,7 @@ class MemoryStoriesTest extends Story {
         untilHealthy();
 
         List<Answer> answers = IntStream.range(0, 200)
-                .mapToObj(i -> writer.call(Request.of("map", "sums" + i, "merge", "key", SPARSE)))
+                .mapToObj(i -> writer.call(ModelRequest.of("map", "sums" + i, "merge", "key", SPARSE)))
                 .toList();
 
         assertThat(answers.stream().map(answer -> resultOf(answer).status())).containsOnly(Status.OK, Status.FULL);
@@ -55,7 +55,7 @@ class MemoryStoriesTest extends Story {
         SparseDoubles large = new SparseDoubles(64 << 10, new int[] {7}, new double[] {1});
 
         List<Answer> answers = IntStream.range(0, 6)
-                .mapToObj(i -> writer.call(Request.of("map", "sums" + i, "merge", "key", large)))
+                .mapToObj(i -> writer.call(ModelRequest.of("map", "sums" + i, "merge", "key", large)))
                 .toList();
 
         answers.forEach(answer -> assertReturns(answer, null));
@@ -63,9 +63,9 @@ class MemoryStoriesTest extends Story {
 
     @Test
     void aCallWhoseCopiesWouldNotFitIsRefusedThoughItAddsNothing() {
-        assertReturns(writer.call(Request.of("value", "v", "compare-and-set", "x".repeat(2 << 20), 1)), false);
+        assertReturns(writer.call(ModelRequest.of("value", "v", "compare-and-set", "x".repeat(2 << 20), 1)), false);
 
-        Answer larger = writer.call(Request.of("value", "v", "compare-and-set", "x".repeat(4 << 20), 1));
+        Answer larger = writer.call(ModelRequest.of("value", "v", "compare-and-set", "x".repeat(4 << 20), 1));
 
         assertThat(resultOf(larger).status()).isEqualTo(Status.FULL);
     }
@@ -73,7 +73,7 @@ class MemoryStoriesTest extends Story {
     @Test
     void aWorkerWhoseResultsFillTheNodesCheckpointsItsWayOut() {
         IntStream.range(0, 300)
-                .forEach(i -> assertReturns(writer.call(Request.of("value", "v" + i, "set", i + VALUE)), null));
+                .forEach(i -> assertReturns(writer.call(ModelRequest.of("value", "v" + i, "set", i + VALUE)), null));
         world.runFor(SECOND); // Until A has applied the last of them.
         long dataBytes = bytesOn(a);
         SimulatedClient worker = cluster.connectAs("ada", null);
@@ -88,7 +88,7 @@ class MemoryStoriesTest extends Story {
         world.runFor(3 * SECOND);
 
         assertThat(bytesOn(a)).isLessThan(dataBytes + VALUE.length());
-        assertReturns(writer.call(Request.of("value", "more", "set", VALUE)), null);
+        assertReturns(writer.call(ModelRequest.of("value", "more", "set", VALUE)), null);
     }
 
     /** What C is to catch up from. */
@@ -109,7 +109,8 @@ class MemoryStoriesTest extends Story {
         boolean sparse = missed == Missed.A_FEW_SPARSE_MERGES;
         if (sparse) {
             IntStream.range(0, 100)
-                    .forEach(i -> assertReturns(writer.call(Request.of("map", "v" + i, "merge", "key", SPARSE)), null));
+                    .forEach(i ->
+                            assertReturns(writer.call(ModelRequest.of("map", "v" + i, "merge", "key", SPARSE)), null));
         } else {
             set("", 0, 200);
         }
@@ -119,8 +120,8 @@ class MemoryStoriesTest extends Story {
         assertThat(cluster.health().isHealthy()).isFalse();
 
         IntStream.range(8, sparse ? 100 : 200)
-                .forEach(
-                        i -> assertReturns(writer.call(Request.of(sparse ? "map" : "value", "v" + i, "delete")), true));
+                .forEach(i ->
+                        assertReturns(writer.call(ModelRequest.of(sparse ? "map" : "value", "v" + i, "delete")), true));
 
         untilHealthy();
     }
@@ -152,7 +153,8 @@ class MemoryStoriesTest extends Story {
 
     private void set(String prefix, int from, int to) {
         IntStream.range(from, to)
-                .forEach(i -> assertReturns(writer.call(Request.of("value", prefix + "v" + i, "set", VALUE)), null));
+                .forEach(i ->
+                        assertReturns(writer.call(ModelRequest.of("value", prefix + "v" + i, "set", VALUE)), null));
     }
 
     private static long bytesOn(Machine machine) {

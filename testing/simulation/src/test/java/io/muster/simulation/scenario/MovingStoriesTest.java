@@ -1,22 +1,22 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.node.Seat;
-import io.muster.placement.ClusterMap;
-import io.muster.placement.ReplicaReport;
+import io.muster.node.env.Lane;
+import io.muster.node.identity.NodeIdentity;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
-import io.muster.state.Slots;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.state.core.Slots;
 import io.muster.storage.Store;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
@@ -31,7 +31,7 @@ class MovingStoriesTest extends Story {
     private static final String IN_PARENT = tagIn(0, Slots.COUNT / 64);
 
     @Test
-    void m1_aPrimaryCutOffInTheMiddleOfAMoveMakesNoFurtherChange() {
+    void aPrimaryCutOffInTheMiddleOfAMoveMakesNoFurtherChange() {
         keepAdding(100 * MILLISECOND);
         replaceEveryNode();
         within(MINUTE, () -> replicaOn(a).voters().size() == 4);
@@ -47,7 +47,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m1_aNewcomerThatLosesPowerAsItIsPromotedDoesNotCountAsALostDisk() {
+    void aNewcomerThatLosesPowerAsItIsPromotedDoesNotCountAsALostDisk() {
         Machine newcomer = cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
         Supplier<Optional<ReplicaReport>> promoted = () -> Stream.of(a, b, c)
@@ -66,7 +66,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m2_aRetryFollowsItsObjectThroughSplitsAndMoves() {
+    void aRetryFollowsItsObjectThroughSplitsAndMoves() {
         SimulatedClient client = cluster.connect("client", null);
         Answer unheard = callAndLoseTheReply(client, ADD);
         client.process().pause();
@@ -80,8 +80,8 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m3_waitersKeepTheirArrivalsWhileEveryNodeIsReplaced() {
-        Request await = Request.of("barrier", TAG + "step", "await", 6);
+    void waitersKeepTheirArrivalsWhileEveryNodeIsReplaced() {
+        ModelRequest await = ModelRequest.of("barrier", TAG + "step", "await", 6);
         List<Answer> waiters = Stream.generate(() -> send(await)).limit(5).toList();
         replaceEveryNode();
         untilFoundersHaveLeft();
@@ -93,7 +93,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m4_aChildThatSpeaksBeforeItsSplitIsAppliedKeepsItsData() {
+    void aChildThatSpeaksBeforeItsSplitIsAppliedKeepsItsData() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
@@ -111,7 +111,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m4_aBackupThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt() {
+    void aBackupThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt() {
         add(1);
         cluster.operator().join();
         within(MINUTE, () -> cluster.newestMap().group(GROUP).splitAt() == CHILD);
@@ -126,7 +126,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m4_aBackupThatMissedASplitDoesNotCountAsASecondLostDisk() {
+    void aBackupThatMissedASplitDoesNotCountAsASecondLostDisk() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
@@ -141,7 +141,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m4_aBackupThatMissedASplitNeedsNoWordFromADeadVoter() {
+    void aBackupThatMissedASplitNeedsNoWordFromADeadVoter() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
@@ -156,7 +156,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m3_aDrainedNodeStaysToRedirectAClientThatKnowsNoOther() {
+    void aDrainedNodeStaysToRedirectAClientThatKnowsNoOther() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
@@ -171,7 +171,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m5_aRemovedNodeThatReturnsOnAnOldDiskAnswersNothingStaleAndIsCleanedUp() {
+    void aRemovedNodeThatReturnsOnAnOldDiskAnswersNothingStaleAndIsCleanedUp() {
         add(1);
         MemoryDisk.Copy old = a.drive().disk().copy();
         cluster.operator().join();
@@ -188,7 +188,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void m6_aNodeKeepsReplicasThatItsMapDoesNotList() {
+    void aNodeKeepsReplicasThatItsMapDoesNotList() {
         Machine newcomer = cluster.operator().join();
         within(MINUTE, () -> newcomer.running() != null);
         ClusterMap stale = newcomer.running().node().map();
@@ -198,7 +198,7 @@ class MovingStoriesTest extends Story {
 
         Cut cut = network.drop(around(newcomer));
         Store store = newcomer.running().store();
-        newcomer.running().execute(() -> new Seat(newcomer.id(), stale).join(store));
+        newcomer.running().execute(() -> new NodeIdentity(newcomer.id(), stale).join(store));
         world.runFor(SECOND);
         restart(newcomer);
         world.runFor(20 * SECOND);
@@ -211,7 +211,7 @@ class MovingStoriesTest extends Story {
 
     private void overflowTheParentsLog() {
         SimulatedClient filler = clientOf(a);
-        IntStream.range(0, 200).forEach(_ -> resultOf(filler.call(Request.of("counter", IN_PARENT, "add", 1))));
+        IntStream.range(0, 200).forEach(_ -> resultOf(filler.call(ModelRequest.of("counter", IN_PARENT, "add", 1))));
     }
 
     private static List<Integer> groupsOn(Machine machine) {

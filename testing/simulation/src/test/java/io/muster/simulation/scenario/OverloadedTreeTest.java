@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
-import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.node.link.JunctionSettings;
+import io.muster.node.env.JunctionSettings;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -46,7 +46,7 @@ class OverloadedTreeTest extends CombiningStory {
                 new SplittableRandom(1).longs(FILLER_BYTES / Long.BYTES).toArray());
         for (int key = 0; key < 2 * QUEUED_BYTES / FILLER_BYTES; key++) {
             clientOnlyOf(List.of(a, b, c).get(key % 3))
-                    .call(Request.of("map", TOTAL.name(), "put", "filler " + key, filler));
+                    .call(ModelRequest.of("map", TOTAL.name(), "put", "filler " + key, filler));
         }
         world.runFor(20 * MILLISECOND);
         List<Answer> merges = callAll(workers, MERGE);

@@ -1,6 +1,6 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
@@ -8,7 +8,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 class PiecesStoriesTest extends Story {
     private static final Vector MODEL = Vector.of(
             new SplittableRandom(1).longs(64 << 10, -1L << 40, 1L << 40).toArray());
-    private static final Request MERGE = Request.of("map", TAG + "models", "merge", "latest", MODEL);
-    private static final Request READ = Request.of("map", TAG + "models", "get", "latest");
+    private static final ModelRequest MERGE = ModelRequest.of("map", TAG + "models", "merge", "latest", MODEL);
+    private static final ModelRequest READ = ModelRequest.of("map", TAG + "models", "get", "latest");
 
     @Override
     Setup setup() {

@@ -1,14 +1,14 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class PlannedWaitsTest extends Story {
     @BeforeEach
     void startCallers() {
         for (int i = 0; i < CALLERS; i++) {
-            call(clientOf(cluster.machineOf(i % 3)), Request.of("counter", "c" + i, "add", 1));
+            call(clientOf(cluster.machineOf(i % 3)), ModelRequest.of("counter", "c" + i, "add", 1));
         }
         world.runFor(SECOND);
         worstWait = 0;
@@ -66,7 +66,7 @@ class PlannedWaitsTest extends Story {
         assertThat(worstWait / MILLISECOND).isLessThan(50);
     }
 
-    private void call(SimulatedClient client, Request add) {
+    private void call(SimulatedClient client, ModelRequest add) {
         long began = world.now();
         client.call(add).then(result -> {
             assertThat(result.isOk()).as("%s", result).isTrue();

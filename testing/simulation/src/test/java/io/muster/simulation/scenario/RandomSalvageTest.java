@@ -1,11 +1,11 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.salvage.Findings.Verdict;
 import io.muster.node.salvage.SalvageFailure;
+import io.muster.node.salvage.SalvageFindings.Verdict;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -14,7 +14,7 @@ import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,7 +47,7 @@ class RandomSalvageTest {
 
         private void add() {
             sent++;
-            client.call(Request.of("counter", counter, "add", 1)).then(result -> {
+            client.call(ModelRequest.of("counter", counter, "add", 1)).then(result -> {
                 acknowledged = result.isOk() ? result.number() : acknowledged;
                 client.process().after(dice.nextLong(60 * MILLISECOND), this::add);
             });

@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.cluster.PeerNetwork.oneWay;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.cluster.SimulatedNetwork.oneWay;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r1_aPrimaryThatWasPausedAnswersNoReadFromItsOldState() {
+    void aPrimaryThatWasPausedAnswersNoReadFromItsOldState() {
         SimulatedClient reader = clientOnlyOf(a);
         assertReturns(reader.call(GET), 0);
         Cut cut = network.drop(around(a));
@@ -49,7 +49,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r1_aReadRightAfterEveryoneRestartedSeesTheLastWrite() {
+    void aReadRightAfterEveryoneRestartedSeesTheLastWrite() {
         add(3);
         cluster.members().forEach(this::restart);
         assertReturns(send(GET), 3);
@@ -57,7 +57,7 @@ class ReplicationStoriesTest extends Story {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void r2_aBackupThatCannotHearThePrimaryDoesNotUnseatIt(boolean bothWays) {
+    void aBackupThatCannotHearThePrimaryDoesNotUnseatIt(boolean bothWays) {
         long term = replicaOn(a).term();
         Cut cut = network.drop(bothWays ? between(a, c) : oneWay(a, c));
         world.runFor(10 * SECOND);
@@ -69,7 +69,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r2_aPrimaryThatCanSendButNotReceiveIsReplacedOnce() {
+    void aPrimaryThatCanSendButNotReceiveIsReplacedOnce() {
         network.drop(packet -> packet.to().equals(a));
         within(3 * SECOND, () -> replicaOn(b).primary() > a.id());
         long term = replicaOn(b).term();
@@ -80,7 +80,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r3_aPrimaryWithAStuckDiskHandsOver() {
+    void aPrimaryWithAStuckDiskHandsOver() {
         a.drive().stall(60 * MINUTE);
         keepAdding(20 * MILLISECOND);
         within(2 * SECOND, () -> replicaOn(a).primary() > a.id());
@@ -91,7 +91,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r4_anIdleGroupElectsTheBackupThatIsNotBehind() {
+    void anIdleGroupElectsTheBackupThatIsNotBehind() {
         Cut lag = network.drop(around(b));
         add(2);
         world.runFor(5 * SECOND);
@@ -103,7 +103,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r5_anOldSnapshotThatArrivesLateUndoesNothing() {
+    void anOldSnapshotThatArrivesLateUndoesNothing() {
         b.crash();
         add(200);
         Cut slowSnapshot = network.hold(oneWay(a, b).and(packet -> packet.lane() == Lane.BULK));
@@ -122,7 +122,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void r5_aWriteThatEndsInALaterTermIsNotAcknowledgedToTheOldPrimary() {
+    void aWriteThatEndsInALaterTermIsNotAcknowledgedToTheOldPrimary() {
         SimulatedClient writer = clientOnlyOf(a);
         assertReturns(writer.call(GET), 0);
         b.drive().stall(MINUTE);
@@ -144,7 +144,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void o1_throughputIsBackRightAfterThePrimaryWasPausedUnderLoad() {
+    void throughputIsBackRightAfterThePrimaryWasPausedUnderLoad() {
         IntStream.range(0, 50).forEach(_ -> keepAdding(200 * MILLISECOND));
         world.runFor(SECOND);
         long before = addsInOneSecond();
@@ -157,7 +157,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void o3_aBackupBehindTheTrimmedLogRejoinsUnderLoad() {
+    void aBackupBehindTheTrimmedLogRejoinsUnderLoad() {
         c.crash();
         IntStream.range(0, 4).forEach(_ -> keepAdding(5 * MILLISECOND));
         world.runFor(2 * SECOND);
@@ -169,7 +169,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void o4_aRefillThatIsHeldUpDelaysNeitherHeartbeatsNorCalls() {
+    void aRefillThatIsHeldUpDelaysNeitherHeartbeatsNorCalls() {
         long term = replicaOn(a).term();
         wipe(c);
         add(200);
@@ -189,7 +189,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void j4_nodesThatWerePausedTogetherDoNotBlameEachOther() {
+    void nodesThatWerePausedTogetherDoNotBlameEachOther() {
         long term = replicaOn(a).term();
         List<Runnable> resumes = cluster.members().stream().map(Machine::pause).toList();
         world.runFor(10 * SECOND);

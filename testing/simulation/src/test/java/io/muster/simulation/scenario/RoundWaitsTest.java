@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.node.link.JunctionSettings;
+import io.muster.node.env.JunctionSettings;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,12 +79,12 @@ class RoundWaitsTest {
         }
 
         private void work(SimulatedClient worker, int round) {
-            List<Request> steps = List.of(
+            List<ModelRequest> steps = List.of(
                     ADD,
-                    Request.of("map", "map-" + random.nextInt(MAPS), "merge", "r" + round, HISTOGRAM),
-                    Request.of("map", "map-" + random.nextInt(MAPS), "merge", "r" + round, HISTOGRAM),
-                    Request.of("barrier", "step", "await", NODES),
-                    Request.of("map", "map-0", "get", "r" + round));
+                    ModelRequest.of("map", "map-" + random.nextInt(MAPS), "merge", "r" + round, HISTOGRAM),
+                    ModelRequest.of("map", "map-" + random.nextInt(MAPS), "merge", "r" + round, HISTOGRAM),
+                    ModelRequest.of("barrier", "step", "await", NODES),
+                    ModelRequest.of("map", "map-0", "get", "r" + round));
             step(worker, steps, () -> {
                 longestRound = Math.max(longestRound, world.now() - openedAt);
                 openedAt = world.now();
@@ -92,7 +92,7 @@ class RoundWaitsTest {
             });
         }
 
-        private void step(SimulatedClient worker, List<Request> left, Runnable then) {
+        private void step(SimulatedClient worker, List<ModelRequest> left, Runnable then) {
             if (left.isEmpty()) {
                 then.run();
             } else {

@@ -1,18 +1,18 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Namespace;
-import io.muster.node.salvage.Findings.Verdict;
-import io.muster.placement.SystemTypes;
+import io.muster.node.salvage.SalvageFindings.Verdict;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.Operation;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
-import io.muster.state.Slots;
+import io.muster.simulation.cluster.SimulatedNetwork;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
+import io.muster.state.core.Slots;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,13 +77,13 @@ class SalvageStoriesTest extends Story {
 
     @Test
     void aCopyFromBeforeASplitFillsOnlyWhatHasNoLaterCopy() {
-        call(Request.of("counter", LOW, "add", 1));
+        call(ModelRequest.of("counter", LOW, "add", 1));
         add(1);
         MemoryDisk.Copy old = folderOf(a);
         cluster.operator().join();
         within(MINUTE, () -> groupOfObjects() != GROUP);
         untilHealthy();
-        call(Request.of("counter", LOW, "add", 1));
+        call(ModelRequest.of("counter", LOW, "add", 1));
         add(300); // Enough for snapshots to replace the logs that had the split.
         MemoryDisk.Copy holder = folderOf(primary());
         MemoryDisk.Copy childAlone = without(holder, name -> name.startsWith("snapshot-0-"));
@@ -98,7 +98,7 @@ class SalvageStoriesTest extends Story {
     @Test
     void aSplitThatOnlyADeposedPrimaryLoggedHidesNoLaterCall() {
         add(1);
-        network.drop(PeerNetwork.around(a));
+        network.drop(SimulatedNetwork.around(a));
         a.running().node().replicas().iterator().next().split(Slots.COUNT / 2);
         world.runFor(2 * SECOND);
         resultOf(clientOnlyOf(b).call(ADD));
@@ -134,15 +134,15 @@ class SalvageStoriesTest extends Story {
 
         Salvaged salvaged = salvage(oldDirectory, without(folderOf(b), name -> name.startsWith(DIRECTORY_SNAPSHOT)));
         assertThat(salvaged.findings.renamedNamespaces()).containsExactly("salvaged-2");
-        assertThat(askRegistry(salvaged, "find", "salvaged-2")).isEqualTo(Result.ok(unheardOf.generation()));
-        assertThat(askRegistry(salvaged, "create", "day")).isEqualTo(Result.ok(3));
+        assertThat(askRegistry(salvaged, "find", "salvaged-2")).isEqualTo(ModelResult.ok(unheardOf.generation()));
+        assertThat(askRegistry(salvaged, "create", "day")).isEqualTo(ModelResult.ok(3));
         assertThat(pendingDrops(salvaged)).containsExactly(dropped.generation());
     }
 
     @Test
     void aGroupFromBeforeGetsLaterDropsAndTypes() {
         Namespace dropped = create("night");
-        resultOf(cluster.connect("client", dropped).call(Request.of("counter", LOW, "add", 1)));
+        resultOf(cluster.connect("client", dropped).call(ModelRequest.of("counter", LOW, "add", 1)));
         add(300);
         MemoryDisk.Copy old = folderOf(a);
         cluster.operator().join();
@@ -170,13 +170,13 @@ class SalvageStoriesTest extends Story {
         return created.getFirst();
     }
 
-    private static Result askRegistry(Salvaged salvaged, String method, Object... arguments) {
+    private static ModelResult askRegistry(Salvaged salvaged, String method, Object... arguments) {
         return salvaged.ask(SystemTypes.NAMESPACES, SystemTypes.NAMESPACES_OBJECT, method, arguments);
     }
 
     private static long[] pendingDrops(Salvaged salvaged) {
-        List<?> stages =
-                (List<?>) Result.encodable(askRegistry(salvaged, "$pending").value());
+        List<?> stages = (List<?>)
+                ModelResult.encodable(askRegistry(salvaged, "$pending").value());
         return stages.stream()
                 .flatMapToLong(stage -> Arrays.stream((long[]) stage))
                 .toArray();

@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import io.muster.node.salvage.Findings;
 import io.muster.node.salvage.Salvage;
-import io.muster.placement.SystemTypes;
+import io.muster.node.salvage.SalvageFindings;
+import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Values;
-import io.muster.simulation.model.Result;
-import io.muster.state.Envelope;
-import io.muster.state.GroupState;
+import io.muster.simulation.model.ModelResult;
 import io.muster.state.GroupStates;
-import io.muster.state.Replies;
-import io.muster.state.Slots;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.records.Envelope;
 import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,7 +27,7 @@ import java.util.TreeMap;
 
 /** The states that a salvage of some disks gives, to be asked questions. */
 final class Salvaged {
-    final Findings findings;
+    final SalvageFindings findings;
     private final NavigableMap<Integer, GroupState> states = new TreeMap<>();
 
     Salvaged(List<MemoryDisk.Copy> folders) {
@@ -46,7 +46,7 @@ final class Salvaged {
         }
     }
 
-    Findings.Verdict verdictOn(String object) {
+    SalvageFindings.Verdict verdictOn(String object) {
         int start = states.floorKey(Slots.ofName(object));
         return findings.ranges().stream()
                 .filter(range -> range.start() == start)
@@ -60,25 +60,25 @@ final class Salvaged {
     }
 
     /** A read in the default namespace, or any call to the registry of namespaces. */
-    Result ask(String type, String name, String method, Object... arguments) {
+    ModelResult ask(String type, String name, String method, Object... arguments) {
         ByteWriter out = new ByteWriter();
         CallHeader.unrecorded(
                 out, type.equals(SystemTypes.NAMESPACES) ? CallHeader.LOGGED : 0, CallHeader.DEFAULT_NAMESPACE);
         Operation.begin(out, type, name, method);
         List.of(arguments).forEach(argument -> Values.write(out, argument));
         CallView call = new CallView().wrap(out.array(), 0, out.size());
-        List<Result> results = new ArrayList<>();
+        List<ModelResult> results = new ArrayList<>();
         GroupState state = states.floorEntry(Slots.of(call)).getValue();
         state.advance(10_000, state.clusterTime(), Replies.NONE); // Past any backup's pause.
         state.apply(new Envelope(call, 0, 0), false, new Replies() {
             @Override
             public void send(int origin, long tag, byte[] result) {
-                results.add(Result.decode(result));
+                results.add(ModelResult.decode(result));
             }
 
             @Override
             public void send(int origin, long tag, long value) {
-                results.add(Result.ok(value));
+                results.add(ModelResult.ok(value));
             }
         });
         return results.getFirst();

@@ -1,23 +1,23 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
-/** A backup with a slow disk needs an image that is larger than its backlog and the upload's window together. */
+/** A follower with a slow disk needs a snapshot that is larger than its backlog and the upload's window together. */
 class SlowRefillTest {
     private static final String VALUE = "x".repeat(16 << 10);
     private static final int VALUES = 640;
-    private static final long IMAGE_BYTES = (long) VALUES * VALUE.length();
-    private static final long LOG_LIMIT_BYTES = 2 * IMAGE_BYTES;
+    private static final long SNAPSHOT_BYTES = (long) VALUES * VALUE.length();
+    private static final long LOG_LIMIT_BYTES = 2 * SNAPSHOT_BYTES;
 
     private abstract static class SlowRefill extends Story {
         private final SimulatedClient writer = clientOnlyOf(a);
@@ -50,7 +50,7 @@ class SlowRefillTest {
         }
 
         private void set(int index) {
-            assertReturns(writer.call(Request.of("value", "value" + index, "set", VALUE)), null);
+            assertReturns(writer.call(ModelRequest.of("value", "value" + index, "set", VALUE)), null);
         }
     }
 
@@ -77,7 +77,7 @@ class SlowRefillTest {
     class ShortOfMemory extends SlowRefill {
         @Override
         Setup setup() {
-            return super.setup().node(usual -> usual.withStateBytes(IMAGE_BYTES + (2 << 20)));
+            return super.setup().node(usual -> usual.withStateBytes(SNAPSHOT_BYTES + (2 << 20)));
         }
 
         @Test

@@ -1,16 +1,16 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.cluster.PeerNetwork.around;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,7 +54,7 @@ class SoleFounderStoriesTest extends Story {
         MemoryDisk.Copy early = copyAndGrow();
         a.cutPower();
         world.runFor(3 * SECOND);
-        a.drive().disk().restoreImage(early);
+        a.drive().disk().restoreSnapshot(early);
         a.start();
 
         assertReturns(clientOnlyOf(a).call(ADD), 11);
@@ -81,7 +81,7 @@ class SoleFounderStoriesTest extends Story {
         within(2 * MINUTE, () -> !a.isMember());
         a.cutPower();
         world.runFor(MINUTE);
-        a.drive().disk().restoreImage(early);
+        a.drive().disk().restoreSnapshot(early);
         a.comeOutOfRetirement();
 
         assertReturns(clientOf(a).call(ADD), 11);

@@ -1,6 +1,6 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Cluster;
@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class SoleVoterTest {
     @Test
-    void d7_aSoleVoterDoesNotLeadATermThatAPowerLossCouldMakeItLeadAgain() {
+    void aSoleVoterDoesNotLeadATermThatAPowerLossCouldMakeItLeadAgain() {
         World world = new World(1, null);
         Machine only = new Cluster(world, new Setup(1)).machineOf(0);
         world.runFor(SECOND);

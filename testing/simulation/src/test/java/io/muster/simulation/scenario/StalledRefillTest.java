@@ -1,13 +1,13 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +49,6 @@ class StalledRefillTest extends Story {
     }
 
     private void set(String name) {
-        assertReturns(writer.call(Request.of("value", name, "set", VALUE)), null);
+        assertReturns(writer.call(ModelRequest.of("value", name, "set", VALUE)), null);
     }
 }

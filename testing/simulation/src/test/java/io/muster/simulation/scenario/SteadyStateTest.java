@@ -1,15 +1,15 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -120,7 +120,7 @@ class SteadyStateTest extends Story {
 
     private void keepWriting(SimulatedClient writer, int number) {
         long sent = world.now();
-        writer.call(Request.of("value", "value" + number, "set", VALUE)).then(result -> {
+        writer.call(ModelRequest.of("value", "value" + number, "set", VALUE)).then(result -> {
             assertThat(result.isOk()).as("%s", result).isTrue();
             writes++;
             longestWait = Math.max(longestWait, world.now() - sent);

@@ -1,22 +1,22 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.kernel.World;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
-import io.muster.state.Slots;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
+import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -35,12 +35,12 @@ abstract class Story {
     /** Its objects are in the upper half of the slots, which a split takes from the group. */
     static final String TAG = tagIn(Slots.COUNT / 2, Slots.COUNT);
 
-    static final Request ADD = Request.of("counter", TAG + "trees", "add", 1);
-    static final Request GET = Request.of("counter", TAG + "trees", "get");
+    static final ModelRequest ADD = ModelRequest.of("counter", TAG + "trees", "add", 1);
+    static final ModelRequest GET = ModelRequest.of("counter", TAG + "trees", "get");
 
     final World world;
     final Cluster cluster;
-    final PeerNetwork network;
+    final SimulatedNetwork network;
     final Machine a;
     final Machine b;
     final Machine c;
@@ -88,11 +88,11 @@ abstract class Story {
                 "client", cluster.builder().addresses(home.address()).pinned(), null);
     }
 
-    Answer send(Request request) {
+    Answer send(ModelRequest request) {
         return cluster.connect("client", null).call(request);
     }
 
-    Result call(Request request) {
+    ModelResult call(ModelRequest request) {
         return resultOf(send(request));
     }
 
@@ -102,7 +102,7 @@ abstract class Story {
     }
 
     /** The call happens, and the connection breaks with the reply in it. */
-    Answer callAndLoseTheReply(SimulatedClient client, Request request) {
+    Answer callAndLoseTheReply(SimulatedClient client, ModelRequest request) {
         resultOf(client.call(GET));
         client.socket().stallReplies(100 * MILLISECOND);
         Answer answer = client.call(request);
@@ -125,13 +125,13 @@ abstract class Story {
         });
     }
 
-    Result resultOf(Answer answer) {
+    ModelResult resultOf(Answer answer) {
         world.runUntil(answer::isGiven, MINUTE);
         return answer.result();
     }
 
     void assertReturns(Answer answer, Object value) {
-        assertThat(resultOf(answer)).isEqualTo(Result.ok(value));
+        assertThat(resultOf(answer)).isEqualTo(ModelResult.ok(value));
     }
 
     void assertNoAnswerFor(long duration, Answer... answers) {

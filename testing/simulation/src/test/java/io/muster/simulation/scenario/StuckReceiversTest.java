@@ -1,14 +1,14 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 
-import io.muster.placement.ReplicaReport;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +30,7 @@ class StuckReceiversTest extends Story {
         sound.crash();
         SimulatedClient writer = clientOnlyOf(a);
         IntStream.range(0, VALUES)
-                .forEach(i -> assertReturns(writer.call(Request.of("value", "v" + i, "set", VALUE)), null));
+                .forEach(i -> assertReturns(writer.call(ModelRequest.of("value", "v" + i, "set", VALUE)), null));
         hung.start();
         until(hung, Moment.SNAPSHOT_BEGUN);
         hung.drive().stall(60 * MINUTE);

@@ -1,7 +1,7 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Task;
@@ -11,12 +11,12 @@ import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
-import io.muster.simulation.cluster.PeerNetwork;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.cluster.SimulatedNetwork;
+import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
-import io.muster.state.Slots;
+import io.muster.state.core.Slots;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,7 @@ class TaskStoriesTest extends CombiningStory {
         return List.of(Operations.encode("map", SUM, "merge", "k", amount));
     }
 
-    private Result read(String type, String name, String method, Object... arguments) {
+    private ModelResult read(String type, String name, String method, Object... arguments) {
         SimulatedClient reader = cluster.connect("reader", null);
         return resultOf(reader.follow(reader.muster().readAsync(type, name, method, arguments)));
     }
@@ -204,7 +204,7 @@ class TaskStoriesTest extends CombiningStory {
     void workersLeaveANodeThatIsCutOffWithTheirAttempts() {
         Answer run = work(clientOf(c), 2, task -> task.map(SUM).merge("k", 1));
         until(a, Moment.WRITES_STAGED);
-        network.drop(PeerNetwork.around(c));
+        network.drop(SimulatedNetwork.around(c));
         within(5 * SECOND, run::isGiven);
         assertThat(sum()).isEqualTo(2L);
     }

@@ -1,20 +1,20 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.node.PathEvent.COMBINED_CALLS_RESENT;
-import static io.muster.simulation.cluster.PeerNetwork.between;
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.node.Lane;
-import io.muster.node.link.JunctionSettings;
+import io.muster.node.env.JunctionSettings;
+import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
-import io.muster.simulation.cluster.PeerNetwork.Cut;
-import io.muster.simulation.cluster.PeerNetwork.Packet;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.cluster.SimulatedNetwork.Packet;
+import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,7 +34,7 @@ class TreeStoriesTest extends CombiningStory {
     private static final int BRANCHES = 2 * (WIDTH - 1);
     private static final int GOSSIP_NEIGHBOURS = 6;
     private static final int BYTES = 64 << 10;
-    private static final Request LARGE_MERGE = Request.of("map", TOTAL.name(), "merge", "sums", large(1));
+    private static final ModelRequest LARGE_MERGE = ModelRequest.of("map", TOTAL.name(), "merge", "sums", large(1));
 
     private final List<SimulatedClient> workers =
             workers(1, this::clientOnlyOf, cluster.machines().toArray(Machine[]::new));

@@ -1,6 +1,6 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 

@@ -1,19 +1,19 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.MINUTE;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
+import io.muster.simulation.model.ModelRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VanishedTakerStoriesTest extends Story {
-    private static final Request TAKE = Request.of("queue", TAG + "jobs", "take");
+    private static final ModelRequest TAKE = ModelRequest.of("queue", TAG + "jobs", "take");
 
     @Test
     void aKilledClientsTakeSwallowsNothing() {
@@ -62,7 +62,7 @@ class VanishedTakerStoriesTest extends Story {
         world.runFor(20 * SECOND);
 
         for (int job = 0; job < takes.size(); job++) {
-            call(Request.of("queue", TAG + "jobs", "put", job));
+            call(ModelRequest.of("queue", TAG + "jobs", "put", job));
             assertReturns(takes.get(job), job);
         }
     }
@@ -75,6 +75,6 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     private void assertThatNobodyTakes() {
-        assertReturns(send(Request.of("queue", TAG + "jobs", "put", "job")), 1);
+        assertReturns(send(ModelRequest.of("queue", TAG + "jobs", "put", "job")), 1);
     }
 }

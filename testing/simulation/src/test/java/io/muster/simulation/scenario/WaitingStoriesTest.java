@@ -1,31 +1,31 @@
 package io.muster.simulation.scenario;
 
-import static io.muster.simulation.kernel.Time.MILLISECOND;
-import static io.muster.simulation.kernel.Time.SECOND;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.SimulatedClient;
-import io.muster.simulation.model.Request;
-import io.muster.simulation.model.Result;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.ModelResult;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WaitingStoriesTest extends Story {
-    private static Request await(int parties) {
-        return Request.of("barrier", TAG + "step", "await", parties);
+    private static ModelRequest await(int parties) {
+        return ModelRequest.of("barrier", TAG + "step", "await", parties);
     }
 
-    private static Request latch(String method, Object... arguments) {
-        return Request.of("latch", TAG + "done", method, arguments);
+    private static ModelRequest latch(String method, Object... arguments) {
+        return ModelRequest.of("latch", TAG + "done", method, arguments);
     }
 
     @Test
-    void b2_aRetryThatLandsInTheNextRoundAddsNothingToIt() {
+    void aRetryThatLandsInTheNextRoundAddsNothingToIt() {
         Answer fast = send(await(2));
         SimulatedClient slow = clientOf(b);
         Answer unheard = callAndLoseTheReply(slow, await(2));
@@ -40,7 +40,7 @@ class WaitingStoriesTest extends Story {
     }
 
     @Test
-    void b3_brokenConnectionsReleaseNobody() {
+    void brokenConnectionsReleaseNobody() {
         Answer[] waiters = {send(await(3)), send(await(3))};
         for (int i = 0; i < 5; i++) {
             untilWaiting(2);
@@ -52,12 +52,12 @@ class WaitingStoriesTest extends Story {
     }
 
     @Test
-    void b4_aPartyThatGivesUpAsTheLastArrivesEitherCountsOrDoesNot() {
+    void aPartyThatGivesUpAsTheLastArrivesEitherCountsOrDoesNot() {
         List<Status> outcomes = IntStream.range(35, 75)
                 .mapToObj(lastArrivalMillis -> {
                     Answer impatient = send(await(2).withWaitLimit(50));
                     world.runFor(lastArrivalMillis * MILLISECOND);
-                    Result last = call(await(2).withWaitLimit(100));
+                    ModelResult last = call(await(2).withWaitLimit(100));
                     assertThat(resultOf(impatient)).isEqualTo(last);
                     return last.status();
                 })
@@ -66,7 +66,7 @@ class WaitingStoriesTest extends Story {
     }
 
     @Test
-    void b4_aPartyThatDiesStillCounts() {
+    void aPartyThatDiesStillCounts() {
         SimulatedClient doomed = clientOf(a);
         doomed.call(await(2));
         untilWaiting(1);
@@ -76,7 +76,7 @@ class WaitingStoriesTest extends Story {
     }
 
     @Test
-    void b5_waitersOutliveThePrimaryOnAReplicaBuiltFromASnapshot() {
+    void waitersOutliveThePrimaryOnAReplicaBuiltFromASnapshot() {
         b.crash();
         List<Answer> waiters = Stream.generate(() -> send(await(60))).limit(59).toList();
         untilWaiting(59);
@@ -94,7 +94,7 @@ class WaitingStoriesTest extends Story {
     }
 
     @Test
-    void b6_anOldRetryDoesNotTouchALatchThatWasDeletedAndMadeAgain() {
+    void anOldRetryDoesNotTouchALatchThatWasDeletedAndMadeAgain() {
         call(latch("init", 2));
         Answer waiter = send(latch("await"));
         untilWaiting(1);

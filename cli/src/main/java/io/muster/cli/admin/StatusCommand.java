@@ -1,0 +1,181 @@
+package io.muster.cli.admin;
+
+import io.muster.cli.common.ClusterView;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Json;
+import io.muster.cli.common.Polling;
+import io.muster.cli.common.Survey;
+import io.muster.cli.common.SurveyOptions;
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.Member;
+import io.muster.state.core.Slots;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "status",
+        description = "Shows the nodes, whether the cluster is healthy, and what any stuck group needs.")
+public final class StatusCommand implements Callable<Integer> {
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final int WARNINGS_SHOWN = 12;
+
+    @Option(names = "--json", description = "Prints one JSON object.")
+    private boolean json;
+
+    @Option(
+            names = "--wait",
+            paramLabel = "TIME",
+            description = "Waits up to this long for the cluster to be healthy, and exits with 1 if it is not.")
+    private @Nullable Duration wait;
+
+    @Mixin
+    private final SurveyOptions options = new SurveyOptions();
+
+    record Report(
+            boolean healthy,
+            String clusterId,
+            int groups,
+            List<NodeRow> nodes,
+            List<String> problems,
+            List<String> warnings,
+            List<Stuck> stuck) {}
+
+    record NodeRow(
+            int id,
+            String address,
+            String resp,
+            String http,
+            String zone,
+            String state,
+            boolean up,
+            boolean blank,
+            boolean full,
+            @Nullable Long percentUsed,
+            int replicas,
+            int primaries,
+            @Nullable String certificateExpires) {}
+
+    record Stuck(int group, List<String> waitingFor, String advice) {}
+
+    @Override
+    public Integer call() {
+        Survey survey = options.survey();
+        // The view that ended the wait is the one to show: under load, the next may find a replica behind.
+        ClusterView found = wait == null
+                ? survey.take()
+                : Polling.find(
+                                wait,
+                                POLL,
+                                () -> survey.tryTake()
+                                        .filter(view -> view.health().isHealthy()))
+                        .orElseGet(survey::take);
+        Report report = report(found, survey.strangersTo(found.map()));
+        survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
+        System.out.println(json ? Json.line(report) : text(report));
+        return wait == null || report.healthy() ? 0 : CommandFailure.REFUSED;
+    }
+
+    private static Report report(ClusterView view, List<String> strangers) {
+        ClusterHealth health = view.health();
+        return new Report(
+                health.isHealthy() && strangers.isEmpty(),
+                view.map().clusterId(),
+                view.map().groups().size() - 1,
+                health.nodes().stream()
+                        .map(node -> row(node, view.statuses().get(node.member().id())))
+                        .toList(),
+                Stream.concat(strangers.stream(), health.problems().stream()).toList(),
+                NodeStatus.warningsOf(view.statuses().values()),
+                health.stuckGroups().stream()
+                        .map(stuck -> new Stuck(stuck.group(), view.addressesOf(stuck.waitingFor()), stuck.advice()))
+                        .toList());
+    }
+
+    private static NodeRow row(ClusterHealth.NodeSummary node, @Nullable NodeStatus status) {
+        Member member = node.member();
+        return new NodeRow(
+                member.id(),
+                member.address(),
+                member.resp(),
+                member.http(),
+                member.zone(),
+                member.state().name().toLowerCase(Locale.ROOT),
+                status != null,
+                node.answered() && status == null,
+                status != null && status.full(),
+                status == null ? null : status.pressure().percentUsed(),
+                node.replicas(),
+                node.primaries(),
+                status == null || !status.credentials().hasCertificate()
+                        ? null
+                        : Instant.ofEpochSecond(status.credentials().expiresAtSeconds())
+                                .toString());
+    }
+
+    private static String text(Report report) {
+        List<String> lines = new ArrayList<>();
+        lines.add("Cluster %s, with %d groups and a directory, is %s."
+                .formatted(report.clusterId(), report.groups(), verdict(report)));
+        report.problems().forEach(problem -> lines.add("  " + problem));
+        report.warnings().stream().limit(WARNINGS_SHOWN).forEach(warning -> lines.add("  " + warning));
+        if (report.warnings().size() > WARNINGS_SHOWN) {
+            lines.add("  and " + (report.warnings().size() - WARNINGS_SHOWN) + " more, which --json lists");
+        }
+        int width = report.nodes().stream()
+                .mapToInt(node -> node.address().length())
+                .max()
+                .orElse(1);
+        String columns = "%4s  %-" + width + "s  %-14s  %8s  %9s  %6s  %s";
+        lines.add("");
+        lines.add(columns.formatted("NODE", "ADDRESS", "STATE", "REPLICAS", "PRIMARIES", "MEMORY", "ZONE"));
+        for (NodeRow node : report.nodes()) {
+            String memory = node.percentUsed() == null ? "" : node.percentUsed() + "%";
+            String zone = node.zone().replaceAll("\\p{Cntrl}", "?");
+            lines.add(columns.formatted(
+                            node.id(), node.address(), state(node), node.replicas(), node.primaries(), memory, zone)
+                    .stripTrailing());
+        }
+        report.nodes().stream()
+                .map(NodeRow::certificateExpires)
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder())
+                .ifPresent(first -> lines.add("\nThe nodes' certificates are good until " + first + "."));
+        for (String advice :
+                report.stuck().stream().map(Stuck::advice).distinct().toList()) {
+            List<String> groups = report.stuck().stream()
+                    .filter(stuck -> stuck.advice().equals(advice))
+                    .map(stuck ->
+                            stuck.group() == Slots.DIRECTORY ? stuck.group() + " (the directory)" : "" + stuck.group())
+                    .toList();
+            lines.add("");
+            lines.add("Stuck: " + (groups.size() == 1 ? "group " : "groups ") + String.join(", ", groups));
+            lines.add("  " + advice);
+        }
+        return String.join("\n", lines);
+    }
+
+    /** A strained cluster still passes {@code --wait}, since whoever waits may be about to free room. */
+    private static String verdict(Report report) {
+        if (!report.healthy()) {
+            return "not healthy";
+        }
+        return report.warnings().isEmpty() ? "healthy" : "strained";
+    }
+
+    private static String state(NodeRow node) {
+        String liveness = node.blank() ? "blank" : !node.up() ? "down" : node.full() ? "full" : "up";
+        return node.state().equals("active") ? liveness : liveness + ", " + node.state();
+    }
+}

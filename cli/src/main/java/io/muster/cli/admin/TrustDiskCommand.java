@@ -1,0 +1,91 @@
+package io.muster.cli.admin;
+
+import io.muster.cli.common.ClusterView;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Polling;
+import io.muster.cli.common.Survey;
+import io.muster.cli.common.SurveyOptions;
+import io.muster.client.Muster;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.Operation;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "trust-disk",
+        description = {
+            "Lets a rebooted node count again while a node that shares its groups is dead or has lost its disk.",
+            "You state that the node runs on the folder that it last ran on, and not on an older copy. Then nothing is "
+                    + "lost. The command refuses if a running node can show otherwise."
+        })
+public final class TrustDiskCommand implements Runnable {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    @Parameters(paramLabel = "NODE", description = "The rebooted node's address or id, as `status` shows them.")
+    private String node = "";
+
+    @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for its replicas. Default: 1m.")
+    private Duration wait = Duration.ofMinutes(1);
+
+    @Mixin
+    private final SurveyOptions options = new SurveyOptions();
+
+    @Override
+    public void run() {
+        Survey survey = options.survey();
+        ClusterView view = survey.take();
+        Member member = view.member(node);
+        ClusterHealth health = view.health();
+        String objection = health.whyNotTrustDisk(member.id());
+        if (objection != null) {
+            throw refusal(member, objection);
+        }
+        List<Integer> groups = health.stuckGroups().stream()
+                .filter(stuck -> stuck.disksToTrust().contains(member.id()))
+                .map(ClusterHealth.StuckGroup::group)
+                .toList();
+        try (Muster muster = survey.clientOf(member.address())) {
+            long[] absent =
+                    health.absentWitnesses().stream().mapToLong(id -> id).toArray();
+            muster.call(Operation.NODE_TYPE, "self", "trust-disk", (Object) absent);
+        }
+        if (!Polling.await(
+                wait,
+                POLL,
+                () -> survey.tryTake()
+                        .filter(now -> haveRecovered(member, groups, now))
+                        .isPresent())) {
+            throw CommandFailure.noAnswer(
+                    member.address() + " has not yet heard from every running node that it shares a"
+                            + " group with; see `muster status`, and run this again if one has stopped");
+        }
+        System.out.println("The disk of " + member.address() + " is trusted, and its " + groups.size()
+                + " waiting replicas count again.");
+    }
+
+    /** The node still checks its disk with every running peer, and may only now learn that it is old. */
+    private static boolean haveRecovered(Member member, List<Integer> groups, ClusterView view) {
+        var status = view.statuses().get(member.id());
+        if (status == null) {
+            return false;
+        }
+        List<ReplicaReport> waiting = status.replicas().stream()
+                .filter(replica -> groups.contains(replica.group()) && replica.recovering())
+                .toList();
+        if (waiting.stream().anyMatch(ReplicaReport::lost)) {
+            throw refusal(member, "a peer has seen it write more than its folder holds");
+        }
+        return waiting.isEmpty();
+    }
+
+    private static CommandFailure refusal(Member member, String reason) {
+        return CommandFailure.refused("refusing to vouch for the disk of " + member.address() + ", because " + reason
+                + ". See `muster status`");
+    }
+}

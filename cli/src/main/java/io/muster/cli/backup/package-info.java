@@ -1,0 +1,2 @@
+/** Backup, restore and salvage. */
+package io.muster.cli.backup;

@@ -1,0 +1,72 @@
+package io.muster.cli.common;
+
+import io.muster.node.status.NodeStatus;
+import io.muster.placement.map.ClusterHealth;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.state.core.Slots;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster at about one moment, as its nodes told it. {@link Survey} makes it.
+ *
+ * @param statuses by node id, of the nodes that answered
+ * @param blank the members at whose addresses a node runs on an empty folder
+ */
+public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set<Integer> blank) {
+    /** Where an object lives. The primary is null while the group has none. */
+    public record Location(int group, @Nullable String primary, List<String> replicas) {}
+
+    public ClusterHealth health() {
+        Map<Integer, List<ReplicaReport>> replicas = new TreeMap<>();
+        blank.forEach(node -> replicas.put(node, List.of()));
+        statuses.forEach((node, status) -> replicas.put(node, status.replicas()));
+        return ClusterHealth.of(map, replicas);
+    }
+
+    public Location locate(String name) {
+        int slot = Slots.ofName(name);
+        // The replicas know of a split before the map does.
+        int group = statuses.values().stream()
+                .flatMap(status -> status.replicas().stream())
+                .filter(replica -> replica.group() <= slot && slot < replica.end())
+                .mapToInt(ReplicaReport::group)
+                .reduce(map.groupOwning(slot).id(), Math::max);
+        ClusterHealth health = health();
+        int primary = health.primaryOf(group);
+        return new Location(group, primary < 0 ? null : addressOf(primary), addressesOf(health.votersOf(group)));
+    }
+
+    /** Why the node's replicas cannot be moved away now, or null if they can. */
+    public @Nullable String whyUnsafeToDrain(int node) {
+        ClusterHealth health = health();
+        Map<Integer, Long> limits = new TreeMap<>();
+        statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
+        String danger = health.whyUnsafeToDrain(node);
+        return danger != null ? danger : health.whyNoRoomWithout(node, limits);
+    }
+
+    /** The member with this id or address. */
+    public Member member(String idOrAddress) {
+        return map.members().stream()
+                .filter(member ->
+                        idOrAddress.equals(String.valueOf(member.id())) || member.equals(map.memberAt(idOrAddress)))
+                .findFirst()
+                .orElseThrow(() ->
+                        CommandFailure.refused(idOrAddress + " is not a member of this cluster; see `muster status`"));
+    }
+
+    public List<String> addressesOf(List<Integer> nodes) {
+        return nodes.stream().map(this::addressOf).toList();
+    }
+
+    private String addressOf(int node) {
+        return Objects.requireNonNullElse(map.addressOf(node), "node " + node);
+    }
+}

@@ -1,0 +1,227 @@
+package io.muster.cli.data;
+
+import io.muster.cli.common.ClusterOptions;
+import io.muster.cli.common.CommandFailure;
+import io.muster.cli.common.Json;
+import io.muster.client.Muster;
+import io.muster.client.Namespace;
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.core.ObjectType;
+import io.muster.protocol.Limits;
+import io.muster.server.text.ValueText;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "call",
+        description = "Calls a method of an object, exactly once, and prints the result.",
+        modelTransformer = CallCommand.NegativeVectors.class,
+        footerHeading = "%nTypes and their methods (every type also has delete):%n",
+        footer = {
+            "  counter    get, set, add, get-and-add, compare-and-set, claim",
+            "  map        get, put, put-if-absent, set, remove, compare-and-set, size, all,",
+            "             page, merge, merge-all, merge-and-get",
+            "  latch      init, count-down, count, await",
+            "  barrier    await, arrive, await-round, status, abort",
+            "  value      get, set, compare-and-set, await",
+            "  queue      put, take, poll, peek, size",
+            "  semaphore  init, acquire, release, renew, available",
+            "  allreduce  reduce, contribute, allgather, broadcast, total, keep-from,",
+            "             status, abort",
+            "  tasks      await, status, abort",
+            "",
+            "Examples:",
+            "  muster call counter trees add 1",
+            "  muster call map stats merge root 1,2,3",
+            "  muster call map stats merge-all '{\"left\": [1,2], \"right\": [3,4]}'",
+            "  muster call barrier step await --parties 3",
+            "  muster call allreduce gradient reduce --parties 3 PARTY ROUND sum 0.5,1.5",
+            "  muster call allreduce step allgather --parties 3 PARTY ROUND VALUE",
+            "  muster call allreduce step broadcast --parties 3 PARTY ROUND ROOT [VALUE]"
+        })
+public final class CallCommand implements Callable<Integer> {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
+    private static final List<String> WAITS =
+            List.of("await", "await-round", "reduce", "allgather", "broadcast", "total", "take", "acquire");
+
+    @Parameters(index = "0", paramLabel = "TYPE", description = "The object's type.")
+    private String type = "";
+
+    @Parameters(index = "1", paramLabel = "NAME", description = "The object's name.")
+    private String name = "";
+
+    @Parameters(index = "2", paramLabel = "METHOD", description = "The method to call.")
+    private String method = "";
+
+    @Parameters(
+            index = "3..*",
+            paramLabel = "ARG",
+            description = "7, 0.5, a vector 1,2,3, an array to merge float32:2x2:1,2,3,4, "
+                    + "sparse:LENGTH:INDEX=VALUE,..., base64:BYTES, JSON, or else text.")
+    private List<String> words = List.of();
+
+    @Option(names = "--file", paramLabel = "FILE", description = "Adds this file's bytes as the last argument.")
+    private @Nullable Path file;
+
+    @Option(
+            names = "--parties",
+            paramLabel = "N",
+            description = "For a barrier or an allreduce: the number of parties.")
+    private @Nullable Long parties;
+
+    @Option(names = "--namespace", paramLabel = "NS", description = "A namespace's name or token.")
+    private @Nullable String namespace;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Identity identity;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            description = "Gives up on an answer after this long; the call may still happen. "
+                    + "Default: 5s, and none for a wait.")
+    private @Nullable Duration timeout;
+
+    @Option(
+            names = "--wait-limit",
+            paramLabel = "TIME",
+            description = "Has the cluster withdraw a wait after this long.")
+    private @Nullable Duration waitLimit;
+
+    @Option(names = "--json", description = "Prints {\"result\": ...}.")
+    private boolean json;
+
+    @Mixin
+    private final ClusterOptions cluster = new ClusterOptions();
+
+    private final CompletableFuture<@Nullable Void> ended = new CompletableFuture<>();
+
+    static final class Identity {
+        @Option(names = "--client", paramLabel = "NAME", required = true, description = "Calls as this named client.")
+        private String client = "";
+
+        @Option(
+                names = "--seq",
+                paramLabel = "N",
+                required = true,
+                description = "The call's number, from 1. The same call again returns the first result.")
+        private long sequence;
+    }
+
+    /** Keeps {@code -1,2} from being taken for an option. */
+    static final class NegativeVectors implements IModelTransformer {
+        @Override
+        public CommandSpec transform(CommandSpec spec) {
+            spec.parser().unmatchedOptionsArePositionalParams(true);
+            return spec;
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        try {
+            print(callWith(arguments()));
+            return 0;
+        } catch (IllegalArgumentException e) {
+            throw CommandFailure.wrongUsage(String.valueOf(e.getMessage()));
+        } finally {
+            ended.complete(null);
+        }
+    }
+
+    private void print(@Nullable Object result) {
+        System.out.println(
+                json
+                        ? Json.line(Collections.singletonMap("result", ValueText.toJson(result)))
+                        : ValueText.format(result));
+    }
+
+    /** Closing withdraws a take or an acquire. If its result comes first, that is still printed. */
+    private void closeOnInterrupt(Muster client) {
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            client.close();
+            ended.completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+        }));
+    }
+
+    /** Whoever only looks means the namespace that has the name now. Any other caller may be an old run's straggler. */
+    private static String tokenOf(String nameOrToken, Muster.Builder builder) {
+        if (nameOrToken.contains("/")) {
+            return nameOrToken;
+        }
+        try (Muster finder = builder.build()) {
+            return finder.namespaces().find(nameOrToken).map(Namespace::token).orElse(nameOrToken);
+        }
+    }
+
+    private @Nullable Object callWith(@Nullable Object[] arguments) {
+        Muster.Builder builder = cluster.client().deadline(Objects.requireNonNullElse(timeout, DEFAULT_TIMEOUT));
+        if (namespace != null) {
+            builder.namespace(
+                    identity == null && onlyReads() && !WAITS.contains(method)
+                            ? tokenOf(namespace, builder)
+                            : namespace);
+        }
+        if (identity != null) {
+            builder.clientName(identity.client);
+        }
+        boolean endless = timeout == null && WAITS.contains(method);
+        try (Muster client = endless ? builder.connect() : builder.build()) {
+            closeOnInterrupt(client);
+            Muster view = identity == null ? client : client.withSequence(identity.sequence);
+            view = waitLimit == null ? view : view.withWaitLimit(waitLimit);
+            if (endless) {
+                return view.await(type, name, method, arguments);
+            }
+            return identity == null && onlyReads()
+                    ? view.read(type, name, method, arguments)
+                    : view.call(type, name, method, arguments);
+        }
+    }
+
+    private boolean onlyReads() {
+        return BuiltInTypes.all().stream()
+                .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == ObjectType.Effect.READS);
+    }
+
+    private @Nullable Object[] arguments() throws IOException {
+        List<@Nullable Object> arguments = new ArrayList<>();
+        if (parties != null) {
+            arguments.add(parties);
+        }
+        for (String word : words) {
+            if (word.startsWith("--")) {
+                throw CommandFailure.wrongUsage("unknown option " + word + " (as text, write it '\"" + word + "\"')");
+            }
+            arguments.add(ValueText.parseArgument(type, method, arguments.size(), word));
+        }
+        if (file != null) {
+            try (InputStream in = Files.newInputStream(file)) {
+                byte[] bytes = in.readNBytes(Limits.MAX_PAYLOAD_BYTES);
+                if (in.read() >= 0) {
+                    throw CommandFailure.refused(file + " is over the limit of " + Limits.MAX_PAYLOAD_BYTES + " bytes");
+                }
+                arguments.add(bytes);
+            }
+        }
+        return arguments.toArray();
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands that train the example forest. */
+package io.muster.cli.forest;

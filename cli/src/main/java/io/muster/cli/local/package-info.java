@@ -1,0 +1,2 @@
+/** Clusters of processes on one machine. */
+package io.muster.cli.local;

@@ -1,0 +1,338 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
+import io.muster.client.Namespace;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client connected to a node that answers. A doubtful connection is kept until a better one has been welcomed,
+ * and a slow attempt runs on beside the next, so that a wrong guess costs a handshake and never a place in a queue.
+ */
+final class ConnectionKeeper {
+    private static final long HEDGE_AFTER = 400 * MILLIS;
+    /** What took one node of many may have taken others, and the extra handshakes are spread thinly. */
+    private static final long QUICK_HEDGE_AFTER = 100 * MILLIS;
+
+    private static final int QUICK_HEDGES = 5;
+    private static final long SAME_NODE_HEDGE_AFTER = 1500 * MILLIS;
+    private static final long ATTEMPT_LIMIT = 10 * SECONDS;
+    private static final long STABLE_AFTER = 1 * SECONDS;
+
+    /** How long a move that is not urgent waits for a moment when no call would have to be sent again. */
+    private static final long QUIET_MOVE_LIMIT = 200 * MILLIS;
+
+    /** Long enough for a new token or certificate to reach the nodes and the client's own files. */
+    private static final long LOCKED_OUT_AFTER = 15 * SECONDS;
+
+    private static final int MAX_ATTEMPTS = 3;
+    private static final int IDLE_TRIES = 3;
+
+    private final Engine engine;
+    private final Environment environment;
+    private final Supplier<String> authToken;
+    private final Suspects suspects;
+    private final Addresses addresses;
+    private final Failback failback;
+    private final IdleTimer silence = new IdleTimer();
+
+    /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
+    private final List<Channel> attempts = new ArrayList<>(1);
+
+    private @Nullable Channel current;
+    private @Nullable String clusterId;
+    private String foreignWelcome = "";
+
+    /** The first node to refuse the client's credentials since it was last welcomed. */
+    private @Nullable String deniedBy;
+
+    private long deniedAt;
+    private boolean everWelcomed;
+    private boolean toldToMove;
+    private long turnAt;
+    private int setbacks;
+    private int quickHedgesLeft;
+    private long nextAttemptAt = Long.MIN_VALUE;
+    private String lastProblem = "no node has answered yet";
+
+    ConnectionKeeper(Engine engine, Settings settings, Environment environment) {
+        this.engine = engine;
+        this.environment = environment;
+        authToken = settings.authToken();
+        suspects = environment.suspects();
+        addresses = new Addresses(settings, suspects, environment.random());
+        failback = new Failback(environment.random());
+        Namespace namespace = settings.namespace();
+        clusterId = namespace == null ? null : namespace.clusterId();
+    }
+
+    @Nullable
+    Channel current() {
+        return current;
+    }
+
+    @Nullable
+    String clusterId() {
+        return clusterId;
+    }
+
+    /** For the message of a call that went unanswered. */
+    String describe() {
+        return current == null
+                ? lastProblem
+                : (silence.isAlarmed() ? "silence from " : "connected to ") + current.address;
+    }
+
+    /** Runs at the end of every turn, and returns when it next needs one. */
+    long maintain(boolean busy, long now) {
+        turnAt = now;
+        long due = attempts.isEmpty() ? NEVER : reviewAttempts(busy, now);
+        if (busy ? needsNode() : toldToMove && setbacks <= IDLE_TRIES) {
+            if (now >= nextAttemptAt) {
+                attempt(now);
+                due = Math.min(due, now + ATTEMPT_LIMIT);
+            }
+            due = Math.min(due, nextAttemptAt);
+        } else if (busy && attempts.isEmpty() && failback.isDue(now)) {
+            open(failback.beginTry(now), now);
+            due = now + ATTEMPT_LIMIT;
+        }
+        if (busy && current != null) {
+            silence.expectAnswer(now);
+        }
+        return due;
+    }
+
+    /** Calls are sent after {@link #maintain}, in the same turn. */
+    void onCallSent() {
+        silence.onCallSent(turnAt);
+    }
+
+    long silenceDue() {
+        return silence.due();
+    }
+
+    void tick(boolean late, long now) {
+        if (late) {
+            silence.excuse(now);
+        }
+        if (current != null) {
+            boolean lenient = current.reputation.isLively(now) || !addresses.hasChoice();
+            silence.check(current, lenient, now);
+        }
+    }
+
+    void ping(Channel channel, long now) {
+        silence.ping(channel, now);
+    }
+
+    /** Moves to a new connection, for the sake of the new id that comes with it. */
+    void renew(Channel channel, long now) {
+        if (attempts.isEmpty() && now >= nextAttemptAt) {
+            open(channel.address, now);
+        }
+    }
+
+    void heard(Channel channel, long now) {
+        channel.reputation.heard(now);
+        if (channel == current) {
+            if (silence.isAlarmed() && !toldToMove) {
+                closeAttempts();
+            }
+            silence.broken(now);
+        }
+    }
+
+    void welcomed(Channel channel, Welcome welcome, long now) {
+        if (clusterId != null && !clusterId.equals(welcome.clusterId())) {
+            String problem = "it is in cluster " + welcome.clusterId() + ", not " + clusterId;
+            foreignWelcome = channel.address + ": " + problem;
+            addresses.learnForeign(
+                    channel.address, welcome.nodes(), nameIn(clusterId).equals(nameIn(welcome.clusterId())));
+            refused(channel, Status.NO_NAMESPACE, problem, now);
+            return;
+        }
+        clusterId = welcome.clusterId();
+        deniedBy = null;
+        channel.id = welcome.id();
+        channel.welcomedAt = now;
+        channel.setClusterTime(welcome.clusterTime(), now);
+        addresses.learn(channel.address, welcome.nodes());
+        if (needsNode()) {
+            adopt(channel, now);
+        }
+        if (!everWelcomed) {
+            everWelcomed = true;
+            String fairer = addresses.spread(channel.address, welcome.nodes(), now);
+            if (fairer != null) {
+                open(fairer, now);
+            }
+        }
+    }
+
+    void toldToMove(Channel channel, long now) {
+        if (channel != current) {
+            failed(channel, "it is stopping or cut off", now);
+        } else if (!toldToMove) {
+            toldToMove = true;
+            setBack(channel, now);
+        }
+    }
+
+    /** A refusal from the first node is the user's mistake, and final. Later it is that one node's, unless it lasts and another agrees. */
+    void refused(Channel channel, Status status, String message, long now) {
+        failed(channel, message, now);
+        if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
+            engine.refuseAll(status, lastProblem);
+        } else if (status == Status.DENIED && current == null) {
+            if (deniedBy == null) {
+                deniedBy = channel.address;
+                deniedAt = now;
+            } else if (now >= deniedAt + LOCKED_OUT_AFTER
+                    && !(deniedBy.equals(channel.address) && addresses.hasChoice())) {
+                engine.onLockedOut("the nodes no longer let this client in (" + lastProblem + ")");
+            }
+        }
+    }
+
+    void failed(Channel channel, String reason, long now) {
+        lastProblem = channel.address + ": " + reason;
+        channel.close();
+        attempts.remove(channel);
+        if (channel == current) {
+            current = null;
+            silence.reset();
+        }
+        setBack(channel, now);
+        if (everWelcomed && current == null && addresses.isClusterReplaced()) {
+            String why = "the client's cluster is gone, and the one in its place needs a new client (" + foreignWelcome
+                    + ")";
+            engine.onClusterGone(why);
+        }
+    }
+
+    void close() {
+        closeAttempts();
+        if (current != null) {
+            current.close();
+            current = null;
+        }
+    }
+
+    private static String nameIn(String clusterId) {
+        return clusterId.split(":", 2)[0];
+    }
+
+    private boolean needsNode() {
+        return current == null || toldToMove || silence.isAlarmed();
+    }
+
+    /** Connections that end as soon as they begin count as failures, so that they too are spaced out. */
+    private void setBack(Channel channel, long now) {
+        if (channel.id == null) {
+            addresses.couldNotReach(channel.address, now);
+        } else {
+            channel.reputation.suspect(now);
+            if (now - channel.welcomedAt >= STABLE_AFTER) {
+                setbacks = 0;
+            }
+        }
+        nextAttemptAt = now + Time.backoff(++setbacks, environment.random());
+    }
+
+    private long reviewAttempts(boolean busy, long now) {
+        long due = NEVER;
+        for (Channel attempt : List.copyOf(attempts)) {
+            if (attempt.id != null) {
+                if (!busy || needsNode() || now >= attempt.welcomedAt + QUIET_MOVE_LIMIT) {
+                    adopt(attempt, now);
+                    return NEVER;
+                }
+                due = Math.min(due, attempt.welcomedAt + QUIET_MOVE_LIMIT);
+            } else if (now >= attempt.openedAt + ATTEMPT_LIMIT) {
+                failed(attempt, "no welcome in time", now);
+            } else {
+                due = Math.min(due, attempt.openedAt + ATTEMPT_LIMIT);
+            }
+        }
+        return due;
+    }
+
+    private void adopt(Channel channel, long now) {
+        failback.moved(channel.address, needsNode(), silence.isAlarmed(), now);
+        if (!needsNode()) {
+            channel.reputation.acquit();
+        }
+        attempts.remove(channel);
+        close();
+        current = channel;
+        toldToMove = false;
+        quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;
+        nextAttemptAt = Long.MIN_VALUE;
+        silence.reset();
+    }
+
+    private void attempt(long now) {
+        nextAttemptAt = now + HEDGE_AFTER;
+        List<String> inUse = new ArrayList<>();
+        for (Channel slow : attempts) {
+            if (slow.reputation.isLively(now) && now < slow.openedAt + IdleTimer.LENIENCE * HEDGE_AFTER) {
+                return;
+            }
+            inUse.add(slow.address);
+        }
+        if (!attempts.isEmpty()) {
+            addresses.couldNotReach(inUse.get(inUse.size() - 1), now);
+        }
+        if (current != null) {
+            inUse.add(current.address);
+        }
+        String address = addresses.choose(inUse, now);
+        if (address == null && current != null && !isAttempting(current.address)) {
+            // A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
+            boolean mayHaveGrown = toldToMove && addresses.learnsNodes() && now >= current.welcomedAt + STABLE_AFTER;
+            address = silence.isAlarmed() || mayHaveGrown ? current.address : null;
+        }
+        if (address == null
+                && current == null
+                && attempts.size() == 1
+                && now >= attempts.get(0).openedAt + SAME_NODE_HEDGE_AFTER) {
+            address = attempts.get(0).address; // The only node may have lost power in mid-handshake, and be back.
+        }
+        if (address != null) {
+            open(address, now);
+        }
+    }
+
+    private boolean isAttempting(String address) {
+        return attempts.stream().anyMatch(attempt -> attempt.address.equals(address));
+    }
+
+    private void open(String address, long now) {
+        if (attempts.size() == MAX_ATTEMPTS) {
+            attempts.remove(0).close();
+        }
+        long hedge = HEDGE_AFTER << attempts.size();
+        if (quickHedgesLeft > 0 && needsNode()) {
+            quickHedgesLeft--;
+            hedge = QUICK_HEDGE_AFTER;
+        }
+        nextAttemptAt = now + hedge + environment.random().nextLong(hedge / 4);
+        Channel channel = new Channel(address, suspects.of(address), engine, this, environment, now);
+        attempts.add(channel);
+        channel.hello(authToken.get());
+    }
+
+    private void closeAttempts() {
+        for (Channel attempt : attempts) {
+            attempt.close();
+        }
+        attempts.clear();
+    }
+}

@@ -1,0 +1,355 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.NEVER;
+
+import io.muster.client.DidNotHappenException;
+import io.muster.client.MusterException;
+import io.muster.client.OutcomeUnknownException;
+import io.muster.client.engine.Call.Identity;
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Status;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Ties requests to calls: which call a request makes or resumes, and what its caller is told when it ends. */
+final class RequestTracker {
+    static final Duration USUAL_DEADLINE = Duration.ofSeconds(30);
+
+    final ProgramOrder program;
+    final Closing closing;
+    private final long defaultDeadline;
+    private final Calls calls;
+    private final AbandonedWaits abandoned = new AbandonedWaits();
+    private List<Request<?>> finished = List.of();
+
+    /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
+    private boolean leftInDoubt;
+
+    RequestTracker(Settings settings, Calls calls) {
+        program = new ProgramOrder(settings.clientName());
+        defaultDeadline = Time.nanos(Objects.requireNonNullElse(settings.deadline(), USUAL_DEADLINE));
+        this.calls = calls;
+        closing = new Closing(calls, abandoned, defaultDeadline);
+    }
+
+    void begin(Request<?> request, long now) {
+        if (request.failure != null) {
+            finish(request, null, request.failure);
+            return;
+        }
+        try {
+            attach(request, now);
+        } catch (DidNotHappenException | IllegalStateException e) {
+            finish(request, null, e);
+        }
+    }
+
+    /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
+    MusterException refusalOf(Request<?> request, Result why) {
+        return leftInDoubt && request.kind != Kind.READY && (program.isNamed() || request.kind.waits())
+                ? new OutcomeUnknownException(
+                        why.status(), why.message() + ", and an earlier copy of this call may have got through")
+                : new DidNotHappenException(why.status(), why.message());
+    }
+
+    void answered(Call call, Result result) {
+        if (call.withdrawing) {
+            withdrawalAnswered(call, result);
+        } else if (result.status() == Status.WITHDRAWN && call.isNamed()) {
+            calls.hold(call); // Another run of this named client has closed. The call is this one's to make again.
+            calls.release(call);
+        } else if (call.confirmation != null) {
+            confirmed(call.confirmation, result);
+        } else if (result.status() == Status.CONFLICT && call.identity == Identity.GENERATED && !call.restarted) {
+            restart(call); // A clone of this process has used the number.
+        } else if (result.status() == Status.WAIT_LIMIT && call.request != null && waitsOn(call, call.request)) {
+            waitAgain(call, call.request, result);
+        } else if (call.request != null && Confirmation.isNeeded(call, result)) {
+            Confirmation confirmation = new Confirmation(call, result);
+            call.confirmation = confirmation.question.confirmation = confirmation;
+            calls.hold(call);
+            calls.add(confirmation.question);
+        } else {
+            settle(call, result);
+        }
+    }
+
+    /** Stops waiting for the request's answer, and says whether it still was. */
+    boolean withdraw(Request<?> request) {
+        Call call = request.call;
+        if (call == null) {
+            return false;
+        }
+        request.detachFrom(call);
+        call.payload.giveBack();
+        boolean resumable = call.identity == Identity.GENERATED && call.kind.waits();
+        leftInDoubt |= resumable || call.isNamed();
+        closing.gaveUp(call);
+        Confirmation confirmation = call.confirmation;
+        if (confirmation != null) {
+            call.confirmation = confirmation.question.confirmation = null;
+            discard(confirmation.question);
+            if (resumable) {
+                settle(call, confirmation.old);
+            }
+        }
+        if (resumable && call.mayHaveHappened()) {
+            abandoned.add(call);
+        } else {
+            end(call, null);
+        }
+        return true;
+    }
+
+    /** An earlier run of a named client may have made a call that this run never sent. */
+    void fail(Request<?> request, String why) {
+        Call call = request.call;
+        if (call == null) {
+            return;
+        }
+        String what = call.kind == Kind.READY ? "connecting" : call.payload.describe();
+        RuntimeException failure = call.isNamed() || call.mayHaveHappened()
+                ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
+                : new DidNotHappenException(Status.NOT_SENT, what + " did not happen: " + why);
+        withdraw(request);
+        finish(request, null, failure);
+    }
+
+    /** Ends every call but those that could yet take something, which are withdrawn, and gives back what nobody collected. */
+    void close(long now) {
+        for (Call call : calls.all()) {
+            if (call.request != null && (call.confirmation != null || !call.mayTake())) {
+                fail(call.request, "the client was closed");
+            }
+        }
+        closing.begin(now);
+    }
+
+    void failAll(String why) {
+        for (Call call : calls.all()) {
+            if (call.request != null) {
+                fail(call.request, why);
+            }
+        }
+    }
+
+    void refuseAll(Status status, String message) {
+        boolean inDoubt = leftInDoubt;
+        for (Call call : calls.all()) {
+            Request<?> request = call.request;
+            if (request != null) {
+                withdraw(request);
+                finish(request, null, new DidNotHappenException(status, message));
+            }
+        }
+        leftInDoubt = inDoubt;
+    }
+
+    List<Request<?>> takeFinished() {
+        List<Request<?>> taken = finished;
+        finished = List.of();
+        return taken;
+    }
+
+    /** The result may be the call's own, if that came first. A named call's withdrawal binds no other run. */
+    private void withdrawalAnswered(Call call, Result result) {
+        call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
+        boolean unconfirmed = call.request != null && Confirmation.isNeeded(call, result);
+        settle(call, unconfirmed ? new Result(Status.NO_ANSWER, null, "the client was closed") : result);
+        closing.giveBack();
+    }
+
+    /** Nobody wants this call of a generated id any more, so it must not be left waiting in its object. */
+    private void discard(Call call) {
+        if (call.mayHaveHappened() && (call.effect() == MethodEffect.WATCH || call.mayTake())) {
+            calls.withdraw(call);
+        } else {
+            calls.remove(call);
+        }
+    }
+
+    private void confirmed(Confirmation confirmation, Result answer) {
+        endQuestion(confirmation);
+        Result result = confirmation.verdict(answer);
+        if (result == null) {
+            restart(confirmation.call);
+        } else {
+            settle(confirmation.call, result);
+            calls.release(confirmation.call);
+        }
+    }
+
+    /** Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh. */
+    private static boolean waitsOn(Call call, Request<?> request) {
+        return request.waitLimitAt == NEVER
+                && call.payload instanceof SingleOperation
+                && (call.identity == Identity.GENERATED || call.identity == Identity.PROGRAM_ORDER);
+    }
+
+    /** A named client's call keeps its recorded outcome, so the request moves on to the next position. */
+    private void waitAgain(Call call, Request<?> request, Result result) {
+        if (call.identity == Identity.GENERATED) {
+            restart(call);
+            return;
+        }
+        request.detachFrom(call);
+        end(call, result);
+        program.diverged(call.payload.current().bytes());
+        try {
+            Call next = start(request, Identity.PROGRAM_ORDER);
+            next.request = request;
+            request.call = next;
+        } catch (DidNotHappenException | IllegalStateException e) {
+            finish(request, null, result.failure(call));
+        }
+    }
+
+    private void endQuestion(Confirmation confirmation) {
+        calls.remove(confirmation.question);
+        confirmation.call.confirmation = null;
+    }
+
+    private void restart(Call call) {
+        calls.remove(call);
+        call.forgetIdentity();
+        call.waitLimitAt = call.request == null ? call.waitLimitAt : call.request.waitLimitAt;
+        calls.add(call);
+    }
+
+    private void settle(Call call, Result result) {
+        closing.answered(call, result);
+        if (result.status() == Status.OK && call.payload.advance(result.value())) {
+            return;
+        }
+        Request<?> request = call.request;
+        if (request == null) {
+            call.result = result;
+            abandoned.answered(call);
+        } else {
+            MusterException failure = result.failure(call);
+            leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
+            request.detachFrom(call);
+            finish(request, result.value(), failure);
+            if (failure == null) {
+                abandoned.succeeded(call);
+            } else {
+                call.payload.giveBack(); // A named client's call may be repeated.
+            }
+        }
+        end(call, result);
+    }
+
+    private void end(Call call, @Nullable Result result) {
+        calls.remove(call);
+        if (call.kind == Kind.RESUME) {
+            program.resumed(result);
+        } else if (call.identity == Identity.PROGRAM_ORDER) {
+            boolean settled = result != null && result.settles(call);
+            call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
+            program.ended(call, settled);
+            for (Call follower : call.followers) {
+                if (!settled && follower.request != null) {
+                    fail(follower.request, "it follows " + call.payload.describe() + ", which has no outcome");
+                } else if (follower.prerequisites.isEmpty()) {
+                    calls.release(follower);
+                }
+            }
+        }
+    }
+
+    private void attach(Request<?> request, long now) {
+        Duration limit = request.options.waitLimit();
+        request.waitLimitAt = limit == null ? NEVER : now + Time.nanos(limit);
+        Identity identity = identityOf(request);
+        Call resumed = identity == Identity.GENERATED && request.kind.waits() ? resume(request) : null;
+        Call call = resumed == null ? start(request, identity) : resumed;
+        call.request = request;
+        request.call = call;
+        request.deadline = deadlineOf(request, now);
+        calls.dueBy(request.deadline);
+        Result kept = call.result;
+        if (kept != null) {
+            call.result = null;
+            calls.add(call);
+            answered(call, kept);
+        }
+    }
+
+    private @Nullable Call resume(Request<?> request) {
+        Call call = abandoned.take(request.payload);
+        if (call == null) {
+            return null;
+        }
+        if (call.effect().isRepeatable()) { // Its answer may be on its way from before this request.
+            discard(call);
+            return null;
+        }
+        call.resumed = true;
+        return call;
+    }
+
+    private Call start(Request<?> request, Identity identity) {
+        Call call = switch (request.kind) {
+            case CHECKPOINT -> program.checkpoint(request);
+            case RESUME -> program.resume(request);
+            default -> identity == Identity.PROGRAM_ORDER ? program.number(request) : new Call(identity, request);
+        };
+        call.waitLimitAt = request.waitLimitAt;
+        call.inDoubt = false;
+        calls.add(call);
+        if (!call.prerequisites.isEmpty()) {
+            calls.hold(call);
+        }
+        return call;
+    }
+
+    /** The system's objects are outside every namespace, where a named client's records would never be freed. */
+    private Identity identityOf(Request<?> request) {
+        if (request.identity != null) {
+            return request.identity;
+        }
+        if (request.kind == Kind.UNRECORDED || request.kind == Kind.READY) {
+            return Identity.NONE;
+        }
+        if (request instanceof ChainRequest) {
+            program.requireName("a chain");
+        }
+        if (request.options.isExplicit()) {
+            program.requireName("a step key or a sequence number");
+            return Identity.EXPLICIT;
+        }
+        boolean forTask = program.isNamed() && program.isForTask(request);
+        if (forTask && request instanceof ChainRequest) {
+            throw new IllegalStateException("a task cannot make a chain: write through the task");
+        }
+        if (program.isNamed() && !request.system && !forTask) {
+            boolean stepsAside = program.isBlocked(request)
+                    && request.payload instanceof SingleOperation
+                    && request.kind == Kind.CHANGE
+                    && request.payload.current().effect.actsOnLease();
+            return stepsAside ? Identity.GENERATED : Identity.PROGRAM_ORDER;
+        }
+        return request.kind == Kind.READ ? Identity.NONE : Identity.GENERATED;
+    }
+
+    private long deadlineOf(Request<?> request, long now) {
+        CallOptions options = request.options;
+        if (options.deadline() != null) {
+            return now + Time.nanos(options.deadline());
+        }
+        if (options.waitLimit() != null) {
+            return now + Time.nanos(options.waitLimit()) + defaultDeadline;
+        }
+        return request.kind == Kind.WAIT ? NEVER : now + defaultDeadline;
+    }
+
+    private void finish(Request<?> request, @Nullable Object value, @Nullable RuntimeException failure) {
+        request.value = value;
+        request.failure = failure;
+        finished = finished.isEmpty() ? new ArrayList<>(2) : finished;
+        finished.add(request);
+    }
+}

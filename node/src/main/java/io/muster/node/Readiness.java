@@ -1,0 +1,121 @@
+package io.muster.node;
+
+import io.muster.node.env.NodeClock;
+import io.muster.node.flow.NodeCondition;
+import io.muster.node.relay.Sessions;
+import io.muster.node.replica.Replicas;
+import io.muster.node.route.Relays;
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
+import io.muster.replication.LogPosition;
+import java.util.function.Supplier;
+
+/** Decides whether the node takes calls, and when it sends its clients elsewhere. */
+final class Readiness {
+    /** A node that hears no peer for this long after its start goes by its own cluster time. */
+    private static final long START_ALONE_MILLIS = 1000;
+
+    /** Time for a stopping node's last clients to move, and then again for its last replies to get out. */
+    private static final long LINGER_MILLIS = 200;
+
+    private final int self;
+    private final Supplier<ClusterMap> map;
+    private final NodeClock clock;
+    private final Replicas groups;
+    private final NodeCondition condition;
+    private final Relays relays;
+    private final CatchUp catchUp = new CatchUp();
+    private volatile boolean serving;
+    private boolean stopping;
+    private boolean sheddingClients;
+
+    /** Whether it served with other nodes before this run, so that it may have much to catch up on. */
+    private boolean restarted;
+
+    private long openedAt;
+    private long lastNeededAt;
+
+    Readiness(
+            int self,
+            Supplier<ClusterMap> map,
+            NodeClock clock,
+            Replicas groups,
+            NodeCondition condition,
+            Relays relays) {
+        this.self = self;
+        this.map = map;
+        this.clock = clock;
+        this.groups = groups;
+        this.condition = condition;
+        this.relays = relays;
+    }
+
+    /** Once the replicas are loaded. A cluster of one has nobody to learn the time from. */
+    void open() {
+        openedAt = clock.now();
+        boolean alone = map.get().servingAddresses().size() == 1;
+        serving = alone && !groups.all().isEmpty();
+        restarted = !alone && groups.all().stream().anyMatch(group -> group.appliedIndex() > LogPosition.BIRTH.index());
+    }
+
+    /** Every packet brings the cluster's time. */
+    void onPeerHeard() {
+        if (!serving && !stopping) {
+            serving = true;
+        }
+    }
+
+    void stop() {
+        stopping = true;
+        condition.stop();
+    }
+
+    /** Any thread may ask. */
+    boolean isServing() {
+        return serving;
+    }
+
+    /** Any thread may ask. */
+    long largestCallBytes() {
+        return condition.largestCallBytes();
+    }
+
+    boolean isStopping() {
+        return stopping;
+    }
+
+    boolean hasStopped() {
+        return stopping && clock.now() - lastNeededAt >= 2 * LINGER_MILLIS;
+    }
+
+    void tick(long now) {
+        boolean catchingUp = serving && !groups.all().isEmpty() && catchUp.goesOn(groups.isAnyFarBehind(), now);
+        condition.setCatchingUp(catchingUp);
+        shedClients(stopping || catchingUp || (restarted && catchUp.isUndecided(now)) || isDraining(), now);
+        if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
+            serving = true;
+        }
+    }
+
+    /** Calls are relayed as usual while the clients move, so that none waits for its new connection. */
+    private void shedClients(boolean wanted, long now) {
+        if (wanted != sheddingClients) {
+            sheddingClients = wanted;
+            relays.tellSessions(wanted ? Sessions::beginShedding : Sessions::endShedding);
+        }
+        boolean moving = relays.haveClientsToMove();
+        if (moving) {
+            relays.tellSessions(Sessions::moveSomeOn);
+        }
+        if (!stopping || moving || groups.hasGroupToHandOver()) {
+            lastNeededAt = now;
+        }
+        serving &= now - lastNeededAt < LINGER_MILLIS;
+    }
+
+    /** Its clients move early, as a new welcome lists today's nodes. Later, all those that they know may be gone. */
+    private boolean isDraining() {
+        Member member = map.get().member(self);
+        return map.get().hasRemoved(self) || (member != null && member.state() == Member.State.DRAINING);
+    }
+}

@@ -1,0 +1,78 @@
+package io.muster.node;
+
+import io.muster.node.env.NodeClock;
+import io.muster.node.env.Ticker;
+import io.muster.node.relay.RelayNode;
+import io.muster.node.relay.Role;
+import io.muster.node.route.Router;
+import io.muster.node.wire.CallSection;
+import io.muster.placement.map.ClusterMap;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/** What relays may read of their node from any thread, and what they must ask of its own. */
+record RelayGateway(
+        int node,
+        Supplier<ClusterMap> map,
+        NodeClock clock,
+        Readiness readiness,
+        Executor nodeThread,
+        Ticker ticker,
+        Router router,
+        OwnCalls userCalls)
+        implements RelayNode {
+    /** Answers calls of the node's own type. */
+    interface OwnCalls {
+        void answer(byte[] call, Role role, int origin, long tag);
+    }
+
+    @Override
+    public String clusterId() {
+        return map.get().clusterId();
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.now();
+    }
+
+    @Override
+    public long clusterTime() {
+        return clock.clusterTime();
+    }
+
+    @Override
+    public boolean isServing() {
+        return readiness.isServing();
+    }
+
+    @Override
+    public long largestCallBytes() {
+        return readiness.largestCallBytes();
+    }
+
+    @Override
+    public List<String> addresses() {
+        return map.get().servingAddresses();
+    }
+
+    @Override
+    public void forward(List<CallSection> sections) {
+        nodeThread.execute(() -> {
+            ticker.stir();
+            ticker.noteInput();
+            router.forward(sections);
+        });
+    }
+
+    @Override
+    public void checkRoutes(int[] slowGroups) {
+        nodeThread.execute(() -> router.check(slowGroups));
+    }
+
+    @Override
+    public void callNode(byte[] call, Role role, int origin, long tag) {
+        nodeThread.execute(() -> userCalls.answer(call, role, origin, tag));
+    }
+}

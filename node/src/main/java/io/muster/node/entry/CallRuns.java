@@ -1,0 +1,117 @@
+package io.muster.node.entry;
+
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+import io.muster.replication.Entry;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.records.Envelope;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds calls to a state a few dozen at a time, so that the state can fetch their data together. */
+public final class CallRuns {
+    private static final Logger LOG = LoggerFactory.getLogger(CallRuns.class);
+    private static final int RUN = 64;
+
+    /** Fewer calls than this gain nothing from it. */
+    private static final int LEAST_PREFETCHED = 3;
+
+    private final Envelopes envelopes = new Envelopes();
+    private final CombinedRuns combined = new CombinedRuns();
+    private final Envelope[] calls = new Envelope[RUN];
+
+    /** The entry that begins just before each call, if one does. */
+    private final Commands.@Nullable Calls[] beginnings = new Commands.Calls[RUN + 1];
+
+    private int count;
+    private int total;
+    private boolean full;
+
+    public CallRuns() {
+        Arrays.setAll(calls, _ -> new Envelope());
+    }
+
+    /** Applies {@link Commands#CALLS} entries, and returns how many calls they had. A run may span several. */
+    int apply(GroupState state, List<Entry> entries, Replies replies) {
+        total = 0;
+        for (Entry entry : entries) {
+            if (beginnings[count] != null) {
+                runParsed(state, replies);
+            }
+            Commands.Calls beginning = Commands.Calls.read(entry);
+            beginnings[count] = beginning;
+            ByteReader in = beginning.envelopes();
+            parse(state, in.array(), in.position(), in.remaining(), replies);
+        }
+        runParsed(state, replies);
+        return total;
+    }
+
+    /** Runs calls that are in no entry, as reads are. Returns how many there were. */
+    public int run(GroupState state, byte[] bytes, int offset, int length, Replies replies) {
+        total = 0;
+        full = false;
+        parse(state, bytes, offset, length, replies);
+        runParsed(state, replies);
+        return total;
+    }
+
+    private void parse(GroupState state, byte[] bytes, int offset, int length, Replies replies) {
+        try {
+            for (envelopes.wrap(bytes, offset, length); envelopes.next(); ) {
+                if (count == RUN || envelopes.isCombined() || envelopes.isFold()) {
+                    runParsed(state, replies);
+                }
+                if (envelopes.isCombined()) {
+                    total += combined.apply(state, CombinedView.read(envelopes.body()), full, replies);
+                } else if (envelopes.isFold()) {
+                    total += combined.applyFold(state, envelopes.body(), full, replies);
+                } else {
+                    envelopes.parseInto(calls[count]);
+                    count++;
+                }
+            }
+        } catch (MalformedException e) {
+            // Stopping would stop every replica, again on each replay. All skip the same calls, and relays resend them.
+            LOG.error("A peer passed on a malformed call: {}", e.getMessage());
+        }
+        envelopes.release();
+        combined.release();
+    }
+
+    private void runParsed(GroupState state, Replies replies) {
+        int parsed = count;
+        count = 0;
+        if (parsed >= LEAST_PREFETCHED) {
+            state.prefetch(calls, parsed);
+        }
+        for (int i = 0; i < parsed; i++) {
+            beginEntryAt(i, state, replies);
+            Envelope next = calls[i];
+            if (!next.call().isRead()) {
+                state.apply(next, full, replies);
+            } else if (!replies.putsOffRead(next.origin(), next.tag())) {
+                state.read(next, replies);
+            }
+            next.call().release();
+        }
+        beginEntryAt(parsed, state, replies);
+        total += parsed;
+    }
+
+    private void beginEntryAt(int index, GroupState state, Replies replies) {
+        Commands.Calls beginning = beginnings[index];
+        if (beginning != null) {
+            beginnings[index] = null;
+            full = beginning.full();
+            state.allow(beginning.room());
+            state.advance(beginning.elapsedMillis(), beginning.clusterTime(), replies);
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.muster.node.entry;
+
+import io.muster.node.wire.CombinedView;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.GroupState.Combined;
+import io.muster.state.core.Replies;
+import io.muster.state.records.CombinedMembers;
+import io.muster.state.records.Envelope;
+import java.util.Arrays;
+import java.util.List;
+
+/** Applies combined calls, and tells the senders and members of one that does not run what to do. */
+final class CombinedRuns {
+    private static final byte[] SETTLED = Values.result(null);
+    private static final byte[] LATER = Status.LATER.result("the combined call has been put off");
+    private static final byte[] RESEND = Status.RESEND.result("");
+    private static final byte[] RESEND_ALONE = Status.RESEND_ALONE.result("");
+
+    private final Envelopes envelopes = new Envelopes();
+    private Envelope[] parsed = {};
+    private int used;
+
+    /** Returns how many calls ran. */
+    int apply(GroupState state, CombinedView call, boolean full, Replies replies) {
+        List<Envelope> members = parse(state, call.members());
+        if (call.isProbe()) {
+            answerOrRecall(state, members, RESEND, replies);
+            return 0;
+        }
+        Combined outcome = state.applyCombined(members, call.total(), full, replies);
+        // Each sender still has its own part, so only the part that is at fault need go back to its clients.
+        if (outcome == Combined.PUT_OFF || (outcome != Combined.RAN && call.hasSeveralSenders())) {
+            byte[] recall = outcome == Combined.PUT_OFF ? LATER : RESEND_ALONE;
+            call.forEachSender((origin, tag) -> replies.send(origin, tag, recall));
+            return 0;
+        }
+        if (outcome != Combined.RAN) {
+            answerOrRecall(state, members, outcome == Combined.REFUSED ? RESEND_ALONE : RESEND, replies);
+        }
+        call.forEachSender((origin, tag) -> replies.send(origin, tag, SETTLED));
+        return outcome == Combined.RAN ? members.size() : 0;
+    }
+
+    /** Applies what a log of version 1 has in place of a combined call. */
+    int applyFold(GroupState state, ByteReader run, boolean full, Replies replies) {
+        List<Envelope> members = parse(state, run);
+        return state.applyFold(members, full, replies) ? members.size() : 0;
+    }
+
+    /** Lets go of the entries that the last calls were in. */
+    void release() {
+        envelopes.release();
+        for (; used > 0; used--) {
+            parsed[used - 1].call().release();
+        }
+    }
+
+    private static void answerOrRecall(GroupState state, List<Envelope> members, byte[] recall, Replies replies) {
+        for (Envelope member : members) {
+            if (!state.answerRetry(member, replies)) {
+                replies.send(member.origin(), member.tag(), recall);
+            }
+        }
+    }
+
+    private List<Envelope> parse(GroupState state, ByteReader run) {
+        int size = 0;
+        for (envelopes.wrap(run); size < CombinedMembers.MAX && envelopes.next(); size++) {
+            if (size == parsed.length) {
+                parsed = Arrays.copyOf(parsed, Math.max(16, 2 * size));
+                Arrays.setAll(parsed, i -> parsed[i] == null ? new Envelope() : parsed[i]);
+            }
+            used = Math.max(used, size + 1);
+            envelopes.parseInto(parsed[size]);
+        }
+        if (size == 0 || envelopes.next()) {
+            throw new MalformedException("a combined call must have 1 to " + CombinedMembers.MAX + " members");
+        }
+        state.prefetch(parsed, size);
+        return Arrays.asList(parsed).subList(0, size);
+    }
+}

@@ -1,0 +1,199 @@
+package io.muster.node.entry;
+
+import io.muster.replication.Entry;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's state, and the committed calls that it still owes. Nobody waits for a follower's results, so the node thread
+ * leaves them to another thread, and keeps its time for primaries. A primary does the same with an entry that will be
+ * slow, so that heartbeats and other groups' calls go on meanwhile. Whoever needs the state first applies what is owed,
+ * so the delay cannot be seen.
+ */
+public final class LazyState {
+    /** Bounds the node thread's wait when it needs the state, as a new primary does. */
+    private static final long MAX_OWED_BYTES = 512 << 10;
+
+    public final ApplyCost cost;
+
+    private final GroupState state;
+    private final CallRuns nodeRuns;
+    private final Worker worker;
+    private final Queue<Owed> owed = new ConcurrentLinkedQueue<>();
+    /** An entry counts until it has been applied, so at 0 the other thread has let go of the state. */
+    private final AtomicLong owedBytes = new AtomicLong();
+
+    /** The latest entries, which the other thread has yet to be told of. Small ones are applied faster together. */
+    private List<Entry> gathered = new ArrayList<>();
+
+    private long gatheredBytes;
+    private volatile Size lastSize;
+
+    /** The slow entry that has been handed over, until its answers have been sent. */
+    private @Nullable Owed aside;
+
+    private final AtomicLong callsServed = new AtomicLong();
+
+    /** The other thread, which a node's groups share, and the way back from it. */
+    public record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
+
+    private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow) {}
+
+    public record Size(long bytes, long objects, long waiters, GroupState.Charges charges, boolean restoring) {
+        public static final Size NONE = new Size(0, 0, 0, new GroupState.Charges(0, 0), false);
+
+        private static Size of(GroupState state) {
+            return new Size(
+                    state.bytes(), state.objectCount(), state.waiterCount(), state.charges(), state.isRestoring());
+        }
+    }
+
+    public LazyState(GroupState state, CallRuns nodeRuns, Worker worker, ApplyCost cost) {
+        this.cost = cost;
+        this.state = state;
+        this.nodeRuns = nodeRuns;
+        this.worker = worker;
+        lastSize = Size.of(state);
+    }
+
+    /** The node thread may use it until it next defers an entry. */
+    public GroupState get() {
+        while (owedBytes.get() > 0) {
+            applyNext(nodeRuns);
+        }
+        if (aside != null) {
+            if (aside.replies instanceof LateReplies late) {
+                late.release();
+            }
+            aside = null;
+        }
+        if (!gathered.isEmpty()) {
+            apply(nodeRuns, takeGathered());
+        }
+        return state;
+    }
+
+    /** Whether {@link #get} would wait for a slow entry. */
+    public boolean isBusy() {
+        return aside != null && owedBytes.get() > 0;
+    }
+
+    public long asideBytes() {
+        return aside == null ? 0 : aside.bytes;
+    }
+
+    /** How many calls it has applied as a primary's since this was last asked. */
+    public long takeCallsServed() {
+        return callsServed.get() == 0 ? 0 : callsServed.getAndSet(0);
+    }
+
+    /** Applies an entry on this thread. */
+    public void applyNow(Entry calls, Replies replies) {
+        get();
+        apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies, false));
+    }
+
+    /** Has the other thread apply a slow entry, or one in {@link Pieces}, and then wake the node thread. */
+    public void applyAside(List<Entry> entries, Replies replies) {
+        if (aside != null) {
+            get();
+        }
+        handOver();
+        long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
+        aside = new Owed(
+                new ArrayList<>(entries), bytes, replies == Replies.NONE ? replies : new LateReplies(replies), true);
+        owe(aside);
+    }
+
+    public boolean owesCalls() {
+        return !gathered.isEmpty() || owedBytes.get() > 0;
+    }
+
+    public boolean hasRoom() {
+        return owedBytes.get() < MAX_OWED_BYTES;
+    }
+
+    /** It may lag by the calls that are owed. */
+    public Size size() {
+        if (owedBytes.get() == 0) {
+            lastSize = Size.of(state);
+        }
+        return lastSize;
+    }
+
+    /** No call changes it. */
+    public int end() {
+        return state.end();
+    }
+
+    public void defer(Entry calls) {
+        gathered.add(calls);
+        gatheredBytes += calls.bytes().length;
+        if (gatheredBytes >= worker.worthWakingBytes()) {
+            handOver();
+        }
+    }
+
+    /** Leaves what has gathered to the other thread, however little it is. */
+    public void handOver() {
+        if (!gathered.isEmpty()) {
+            owe(takeGathered());
+        }
+    }
+
+    private void owe(Owed entries) {
+        boolean first = owedBytes.getAndAdd(entries.bytes) == 0;
+        owed.add(entries);
+        if (first) {
+            worker.thread().execute(this::work);
+        }
+    }
+
+    private Owed takeGathered() {
+        Owed taken = new Owed(gathered, gatheredBytes, Replies.NONE, false);
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
+        return taken;
+    }
+
+    /** A few entries at a time, so that groups take turns. */
+    private void work() {
+        if (applyNext(worker.runs())) {
+            worker.thread().execute(this::work);
+        }
+    }
+
+    /** Returns whether more is owed. */
+    private synchronized boolean applyNext(CallRuns runs) {
+        Owed next = owed.poll();
+        if (next == null) {
+            return owedBytes.get() > 0;
+        }
+        apply(runs, next);
+        lastSize = Size.of(state);
+        boolean more = owedBytes.addAndGet(-next.bytes) > 0;
+        if (next.isSlow) {
+            worker.nodeThread().execute(() -> {}); // Every task is followed by a turn.
+        }
+        return more;
+    }
+
+    private void apply(CallRuns runs, Owed next) {
+        List<Entry> entries = next.entries;
+        if (entries.getLast().kind() == Commands.LAST_PIECE) {
+            entries = List.of(Pieces.join(entries));
+            next.entries.clear(); // They may be the last thing to keep the pieces alive.
+        }
+        int calls = cost.apply(runs, state, entries, next.bytes, next.replies);
+        if (next.replies != Replies.NONE) {
+            callsServed.addAndGet(calls);
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.muster.node.env;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a node reaches its peers. Used on the node's own thread. */
+public interface Network {
+    /**
+     * Sends one packet, which the peer's node receives whole, and never blocks. The link opens on demand. If it cannot
+     * open, breaks or has too much queued, the packet is dropped and the node is told that the link closed. The bytes
+     * are copied before this returns.
+     *
+     * @param address where to send it, or null if that is not known. Each of a peer's addresses has links of its own.
+     */
+    void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length);
+
+    /** Like {@link #send}, for a packet in parts. They must not change, since they may be copied later by another thread. */
+    default void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
+        ByteWriter packet = new ByteWriter();
+        parts.forEach(part -> packet.raw(part.array(), part.position(), part.remaining()));
+        send(peer, address, lane, packet.array(), packet.size());
+    }
+
+    /** What has been sent to the peer and has not left this node yet. */
+    default long backlogBytes(int peer) {
+        return 0;
+    }
+
+    /** Like {@link #send}, but the packet may wait a few milliseconds for others to travel with. Order is kept. */
+    default void sendSoon(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
+        send(peer, address, lane, packet, length);
+    }
+
+    /** Makes this node known at the addresses that the operator gave it, so that any member there gets in touch. */
+    default void probeAtSeeds() {}
+
+    /** The same at an address that a member has left. A node that is being founded there is left alone. */
+    default void probeAtFormer(String address) {}
+
+    /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
+    void reset(int peer);
+}

@@ -1,0 +1,71 @@
+package io.muster.node.env;
+
+import java.util.function.LongSupplier;
+
+/** A node's two clocks. The node's thread moves them; any thread may read them. */
+public final class NodeClock {
+    /** A longer gap between turns is this node's own pause, for which it must not blame its peers. */
+    private static final long LONGEST_STEP_NANOS = 100_000_000;
+
+    /** Starts well above 0, which stands for "never" in timestamps. */
+    private static final long START_MILLIS = 1_000_000;
+
+    private final LongSupplier nanoClock;
+    private long longestStepNanos = LONGEST_STEP_NANOS;
+    private long lastNanos;
+    private long steadyNanos;
+    private volatile long now = START_MILLIS;
+    private volatile long clusterTime;
+
+    public NodeClock(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        lastNanos = nanoClock.getAsLong();
+    }
+
+    public void advance() {
+        long nanos = nanoClock.getAsLong();
+        steadyNanos += Math.clamp(nanos - lastNanos, 0, longestStepNanos);
+        lastNanos = nanos;
+        long elapsed = START_MILLIS + steadyNanos / 1_000_000 - now;
+        if (elapsed > 0) {
+            now = START_MILLIS + steadyNanos / 1_000_000;
+            observe(clusterTime + elapsed);
+        }
+    }
+
+    /** A sleep that was meant is no pause. */
+    public void expectSleep(long millis) {
+        longestStepNanos = Math.max(LONGEST_STEP_NANOS, millis * 1_100_000);
+    }
+
+    /** Milliseconds for which this node has been running and not paused. */
+    public long now() {
+        return now;
+    }
+
+    /** For timing short stretches of work. */
+    public long nanos() {
+        return nanoClock.getAsLong();
+    }
+
+    /** Milliseconds that nodes keep together: each counts on by itself, and adopts any later time that it hears. */
+    public long clusterTime() {
+        return clusterTime;
+    }
+
+    public void observe(long time) {
+        if (time > clusterTime) {
+            clusterTime = time;
+        }
+    }
+
+    /**
+     * A peer's time counts only when it is clearly ahead. Otherwise nodes that round their milliseconds at different
+     * instants would keep pushing each other forward.
+     */
+    public void observePeer(long time) {
+        if (time > clusterTime + 2) {
+            clusterTime = time;
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.muster.node.env;
+
+import io.muster.placement.map.Member;
+import io.muster.state.api.GroupState;
+import io.muster.storage.Store;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything outside a node. The simulator hands in its own.
+ *
+ * @param self where the node listens now, and its zone and machine
+ * @param nodeThread runs a task on the thread that owns the node, followed by a turn
+ * @param followerThread runs tasks one at a time, on another thread
+ * @param random must be seeded afresh in each run: nonces and client ids come from it
+ */
+public record NodeEnvironment(
+        Member self,
+        Store store,
+        Network network,
+        Executor nodeThread,
+        Executor followerThread,
+        LongSupplier nanoClock,
+        RandomGenerator random,
+        GroupState.Factory states) {}

@@ -1,0 +1,129 @@
+package io.muster.node.env;
+
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.protocol.Limits;
+import io.muster.replication.Timing;
+import io.muster.state.GroupStates;
+
+/**
+ * A node's timeouts and budgets.
+ *
+ * @param stateBytes objects and records past this make the node refuse growth
+ * @param keptLogBytes log kept in memory for followers that are behind, or half as much on a full node; past it they get a snapshot
+ * @param queuedBytes calls that one relay, or one group's primary, may have under way
+ * @param deferredEntryBytes a follower gathers entries up to this, or for a tick, before it wakes the thread that applies them
+ * @param snapshotAfterBytes the log on disk may grow to this, or to twice the snapshots; saves start earlier
+ * @param diskReserveBytes free disk below this makes the node refuse growth
+ * @param auditMillis how often replicas of a changing group compare digests, at most
+ * @param forgetAfterMillis as given to the groups' states; a first attempt's stamp may be half as old
+ */
+public record NodeSettings(
+        Timing timing,
+        long stateBytes,
+        long keptLogBytes,
+        long queuedBytes,
+        long deferredEntryBytes,
+        long snapshotAfterBytes,
+        long diskReserveBytes,
+        long auditMillis,
+        long forgetAfterMillis,
+        JunctionSettings junctions,
+        HousekeepingSettings housekeeping) {
+
+    /** The copies of a largest call take the same room on any heap, so a small one has less than half for its state. */
+    private static final long LARGE_CALL_BYTES = 24 << 20;
+
+    /** How often a node may hold a large call at once: as it arrives from a client and two peers, is logged and is passed on. */
+    private static final int COPIES_OF_A_CALL = 11;
+
+    /** Each replica holds such a call's pieces, the whole call, its checked value and what is stored of that. */
+    public static final int ROOM_PER_LONG_CALL = 4;
+
+    private static final long ALWAYS_TAKEN_BYTES = 2 << 20;
+
+    public static NodeSettings defaults(long memoryBytes) {
+        return new NodeSettings(
+                Timing.DEFAULT,
+                memoryBytes / 2 - LARGE_CALL_BYTES,
+                Math.min(memoryBytes / 8, 512 << 20),
+                Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
+                16 << 10,
+                512 << 20,
+                256 << 20,
+                60_000,
+                GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
+                JunctionSettings.DEFAULT,
+                HousekeepingSettings.defaults());
+    }
+
+    /**
+     * An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. The
+     * pieces under way must leave room in the queue for small calls, so a queue too short for eight cuts no ordinary call.
+     */
+    public int pieceBytes() {
+        return queuedBytes < 8 << 10 ? 1 << 20 : (int) Math.min(queuedBytes / 8, 1 << 20);
+    }
+
+    /** The largest frame that this heap could ever take. */
+    public int largestFrameBytes() {
+        long payload = Math.clamp(largestCallBeside(0), Limits.MODEST_PAYLOAD_BYTES, Limits.MAX_PAYLOAD_BYTES);
+        return (int) payload + Limits.MAX_FRAME_BYTES - Limits.MAX_PAYLOAD_BYTES;
+    }
+
+    /** A call that is more than modest must also find {@link #ROOM_PER_LONG_CALL} in what its groups are offered. */
+    public long largestCallBeside(long heldBytes) {
+        long passing = (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
+        long offered = (stateBytes - heldBytes) * 3 / 4 / ROOM_PER_LONG_CALL;
+        return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
+    }
+
+    /** For the totals of calls that wait to be combined on their home node. A round needs one for each key. */
+    public long combiningBytes() {
+        return Math.max(queuedBytes, Math.min(stateBytes / 8, 16 * queuedBytes));
+    }
+
+    public NodeSettings withStateBytes(long value) {
+        return new NodeSettings(
+                timing,
+                value,
+                keptLogBytes,
+                queuedBytes,
+                deferredEntryBytes,
+                snapshotAfterBytes,
+                diskReserveBytes,
+                auditMillis,
+                forgetAfterMillis,
+                junctions,
+                housekeeping);
+    }
+
+    public NodeSettings withTiming(Timing value) {
+        return new NodeSettings(
+                value,
+                stateBytes,
+                keptLogBytes,
+                queuedBytes,
+                deferredEntryBytes,
+                snapshotAfterBytes,
+                diskReserveBytes,
+                auditMillis,
+                forgetAfterMillis,
+                junctions,
+                housekeeping);
+    }
+
+    public NodeSettings withHousekeeping(HousekeepingSettings value) {
+        return new NodeSettings(
+                timing,
+                stateBytes,
+                keptLogBytes,
+                queuedBytes,
+                deferredEntryBytes,
+                snapshotAfterBytes,
+                diskReserveBytes,
+                auditMillis,
+                forgetAfterMillis,
+                junctions,
+                value);
+    }
+}

@@ -1,0 +1,2 @@
+/** What a node is given: settings, clocks and a network. The simulator hands in its own. */
+package io.muster.node.env;

@@ -1,0 +1,98 @@
+package io.muster.node.flow;
+
+import io.muster.node.env.NodeSettings;
+import io.muster.state.core.Room;
+import java.util.List;
+
+/**
+ * What a node's replicas may hold in memory. A quarter of the room that is free for state is shared out among them in
+ * advance, so that most calls find room at once. The rest is granted to the groups whose calls have been put off.
+ */
+public final class MemoryBudget {
+    /** The reserve for records, which lies beyond the limit for data, is this share of that limit. */
+    private static final int RESERVES_PER_LIMIT = 16;
+
+    private static final int SHARED_OUT_ONE_IN = 4;
+
+    private static final int QUEUES_PER_LIMIT = 12;
+
+    /** A node that must take what the others hold goes this far past its limit, at the collector's expense. */
+    private static final double MOST_LIMITS = 1.4;
+
+    private final NodeSettings settings;
+    private final long dataLimit;
+    private long stateBytes;
+    private long queuedBytes;
+
+    public MemoryBudget(NodeSettings settings) {
+        this.settings = settings;
+        dataLimit = settings.stateBytes();
+    }
+
+    /** What the node could still take from its peers without danger. */
+    public long bearableBytes() {
+        return (long) (dataLimit * MOST_LIMITS) - stateBytes;
+    }
+
+    public boolean isOverfull() {
+        return bearableBytes() < 0;
+    }
+
+    /** For the logs that are kept for slow followers, and as much again for open snapshots. Both borrow free room. */
+    public long spareBytes() {
+        return (settings.keptLogBytes() + Math.max(0, freeBytes())) / 2;
+    }
+
+    /** Sets what all the node's primaries have taken and not yet applied. */
+    public void setQueued(long bytes) {
+        queuedBytes = bytes;
+    }
+
+    public void onQueued(long bytes) {
+        queuedBytes += bytes;
+    }
+
+    public boolean hasRoomForBulk() {
+        return queuedBytes <= queueLimit();
+    }
+
+    /** For what the node's followers have yet to apply. Half of it is what a primary may commit at once. */
+    public long unappliedLimit() {
+        return 2 * queueLimit();
+    }
+
+    private long queueLimit() {
+        return Math.max(settings.queuedBytes(), dataLimit / QUEUES_PER_LIMIT);
+    }
+
+    /** Counts a snapshot that has just begun to arrive, until the next {@link #divide}. */
+    public void onExpected(long bytes) {
+        stateBytes += bytes;
+    }
+
+    /** Up to the end of the reserve. It is negative if the node holds more. */
+    long freeBytes() {
+        return dataLimit + dataLimit / RESERVES_PER_LIMIT - stateBytes;
+    }
+
+    /** The offers are in order of group. Every node grants in that order, so the first gets room on all its replicas. */
+    public void divide(long totalStateBytes, boolean diskLow, List<RoomOffer> offers, long now) {
+        stateBytes = totalStateBytes;
+        long sharedOut = Math.max(0, freeBytes()) / SHARED_OUT_ONE_IN;
+        long grantable = freeBytes() - sharedOut;
+        Room limits = new Room(0, Math.min(dataLimit - stateBytes, grantable), grantable, diskLow);
+        long unclaimed = Math.max(0, grantable);
+        long unheld = unclaimed;
+        for (RoomOffer offer : offers) {
+            unheld -= offer.heldBytes(now);
+        }
+        for (RoomOffer offer : offers) {
+            long claim = Math.min(offer.wantedBytes(now), unclaimed);
+            long held = offer.heldBytes(now);
+            long grant = Math.min(claim, held + Math.max(0, unheld));
+            unclaimed -= claim;
+            unheld -= Math.max(0, grant - held);
+            offer.set(limits, sharedOut / offers.size(), grant, now);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.muster.node.flow;
+
+import io.muster.node.env.NodeSettings;
+import io.muster.storage.Store;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Whether this node is fit to lead, and whether it has room to grow. */
+public final class NodeCondition {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCondition.class);
+
+    /** A slow disk must be prompt for as long as it was slow, and this much more, so that a lull does not count. */
+    private static final long SHORTEST_DOUBT_MILLIS = 1000;
+
+    private static final long LONGEST_DOUBT_MILLIS = 10_000;
+
+    private final Store store;
+    private final NodeSettings settings;
+    private long awaitedTicket;
+    private long lastSynced;
+    private long waitingSince;
+    private long slowSince;
+    private long slowUntil;
+    private boolean slow;
+    private boolean stalled;
+    private boolean stopping;
+    private boolean catchingUp;
+    private boolean diskLow;
+    private boolean full;
+    private long stateBytes;
+    private volatile long largestCallBytes = Long.MAX_VALUE;
+
+    public NodeCondition(Store store, NodeSettings settings) {
+        this.store = store;
+        this.settings = settings;
+    }
+
+    public void stop() {
+        stopping = true;
+    }
+
+    public void setCatchingUp(boolean value) {
+        catchingUp = value;
+    }
+
+    public boolean isCatchingUp() {
+        return catchingUp;
+    }
+
+    public boolean isFull() {
+        return full;
+    }
+
+    /** Any thread may ask. */
+    public long largestCallBytes() {
+        return largestCallBytes;
+    }
+
+    public boolean isDiskLow() {
+        return diskLow;
+    }
+
+    public long stateBytes() {
+        return stateBytes;
+    }
+
+    /** A primary whose disk hangs would stall every group that it leads, with no election. */
+    public boolean isFitToLead() {
+        return !stalled && !stopping;
+    }
+
+    public boolean isDiskStalled() {
+        return stalled;
+    }
+
+    public boolean isDiskSlow() {
+        return slow;
+    }
+
+    public void update(long now, long totalStateBytes, long roomForSnapshots) {
+        timeSyncs(now);
+        stateBytes = totalStateBytes;
+        largestCallBytes = settings.largestCallBeside(stateBytes);
+        diskLow = store.freeBytes() < settings.diskReserveBytes() + roomForSnapshots;
+        boolean nowFull = diskLow || stateBytes > settings.stateBytes();
+        if (nowFull != full) {
+            LOG.warn(
+                    nowFull ? "Short of {}: refusing calls that add data" : "No longer short of room",
+                    diskLow ? "disk" : "memory");
+        }
+        full = nowFull;
+    }
+
+    private void timeSyncs(long now) {
+        if (store.synced() >= awaitedTicket || store.synced() != lastSynced) {
+            awaitedTicket = store.written();
+            lastSynced = store.synced();
+            waitingSince = now;
+        }
+        long electionMillis = settings.timing().electionMillis();
+        stalled = now - waitingSince > electionMillis;
+        // Taking over costs up to four syncs: for the last entries and for the vote, each behind one under way.
+        if (now - waitingSince > electionMillis / 4) {
+            slowSince = slow ? slowSince : now;
+            slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + now - slowSince, LONGEST_DOUBT_MILLIS);
+        }
+        if (slow != (now < slowUntil)) {
+            slow = !slow;
+            LOG.info(slow ? "The disk is slow: declining primaries" : "The disk is prompt again");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.muster.node.flow;
+
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Room;
+
+/** The room that one replica offers its group: a share of its node's, and a grant if calls have been put off. */
+public final class RoomOffer {
+    /** Longer than a relay's longest pause before it sends a call again. */
+    private static final long WANTED_MILLIS = 1500;
+
+    /** An offer that has been lowered may still be used for this long, until the primary has heard of it. */
+    private static final long HELD_MILLIS = 300;
+
+    /** Whether the replica has turned away entries that it missed, for which it will never have room. */
+    public boolean wantsSnapshot;
+
+    private Room room = Room.UNLIMITED.withCeiling(0);
+    private long charged;
+    private long putOff;
+
+    // Both are values of the group's count of charged bytes.
+    private long wantedCeiling;
+    private long heldCeiling;
+
+    private long wantedUntil;
+    private long heldUntil;
+
+    public Room room() {
+        return room;
+    }
+
+    public void observe(GroupState.Charges charges, long now) {
+        charged = charges.total();
+        if (charges.putOff() > putOff) {
+            wantedCeiling = charged + Math.max(wantedBytes(now), charges.putOff() - putOff);
+            wantedUntil = now + WANTED_MILLIS;
+        }
+        putOff = charges.putOff();
+    }
+
+    public long wantedBytes(long now) {
+        return now < wantedUntil ? Math.max(0, wantedCeiling - charged) : 0;
+    }
+
+    /** What is left of the grants that the primary may know of. */
+    long heldBytes(long now) {
+        return now < heldUntil ? Math.max(0, heldCeiling - charged) : 0;
+    }
+
+    void set(Room limits, long share, long grant, long now) {
+        if (grant >= heldBytes(now)) {
+            heldCeiling = charged + grant;
+            heldUntil = now + HELD_MILLIS;
+        }
+        room = limits.withCeiling(charged + share + grant);
+    }
+}

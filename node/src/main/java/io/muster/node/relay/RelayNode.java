@@ -1,0 +1,33 @@
+package io.muster.node.relay;
+
+import io.muster.node.wire.CallSection;
+import java.util.List;
+
+/** The node, as its relays see it. Any thread may call these methods. */
+public interface RelayNode {
+    int node();
+
+    String clusterId();
+
+    long nowMillis();
+
+    long clusterTime();
+
+    /** False until the node has learned the cluster's time, and again once it is stopping. */
+    boolean isServing();
+
+    /** The largest call whose copies on their way through the node fit beside its state. */
+    long largestCallBytes();
+
+    /** Addresses that clients may use. */
+    List<String> addresses();
+
+    /** Sends each section to its group. */
+    void forward(List<CallSection> sections);
+
+    /** Calls to these groups are taking long: make sure that they went to the right place. */
+    void checkRoutes(int[] groups);
+
+    /** Answers a call of the node's own type. */
+    void callNode(byte[] call, Role role, int origin, long tag);
+}

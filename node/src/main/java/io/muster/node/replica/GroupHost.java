@@ -1,0 +1,186 @@
+package io.muster.node.replica;
+
+import io.muster.node.entry.AppendLanes;
+import io.muster.node.env.Lane;
+import io.muster.node.flow.RoomOffer;
+import io.muster.node.flow.RoomReport;
+import io.muster.node.identity.GroupRecord;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Entry;
+import io.muster.replication.HardState;
+import io.muster.replication.Membership;
+import io.muster.replication.MessageCodec;
+import io.muster.replication.RaftMessage;
+import io.muster.replication.ReplicaHost;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out one replica's effects on the node's store and links. */
+final class GroupHost implements ReplicaHost {
+    private static final long BUSY_LINK_BYTES = 1 << 20;
+
+    final AppendLanes lanes = new AppendLanes();
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private final int id;
+    private final RoomOffer offer;
+    private GroupRecord record;
+    private long appendedBytes;
+    private double averageUse;
+
+    GroupHost(ReplicaServices services, Replicas groups, int id, RoomOffer offer, GroupRecord record) {
+        this.offer = offer;
+        this.services = services;
+        this.groups = groups;
+        this.id = id;
+        this.record = record;
+    }
+
+    /** Returns the packet, which ends with the message. */
+    static ByteWriter send(Peers peers, int node, int group, RaftMessage message) {
+        return send(peers, node, message.isUrgent() ? Lane.CONTROL : Lane.DATA, group, message);
+    }
+
+    private static ByteWriter send(Peers peers, int node, Lane lane, int group, RaftMessage message) {
+        boolean answered = message instanceof RaftMessage.Append
+                || message instanceof RaftMessage.VoteRequest
+                || message instanceof RaftMessage.RecoveryRequest;
+        Set<Integer> members = message.membersNamed();
+        ByteWriter out = !members.isEmpty()
+                ? peers.beginWithWatermarks(node, lane, Topic.REPLICATION, members)
+                : answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);
+        MessageCodec.write(out.varint(group), message);
+        return out;
+    }
+
+    GroupRecord.Base base() {
+        return record.base();
+    }
+
+    void saveBase(GroupRecord.Base base, HardState state) {
+        record = GroupRecord.of(base, state);
+        save(state);
+    }
+
+    /** Bytes logged in a millisecond, averaged over about {@code spanMillis}. It was last asked {@code millis} ago. */
+    double averageUse(long millis, double spanMillis) {
+        averageUse = (averageUse * spanMillis + appendedBytes) / (spanMillis + millis);
+        appendedBytes = 0;
+        return averageUse;
+    }
+
+    @Override
+    public long now() {
+        return services.clock().now();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return services.random();
+    }
+
+    @Override
+    public void send(int node, RaftMessage message) {
+        ByteWriter out = send(services.peers(), node, lanes.laneFor(node, message), id, message);
+        if (message instanceof RaftMessage.Ack) {
+            new RoomReport(offer.room(), offer.wantsSnapshot, groups.throttle.offeredPace()).write(out);
+        }
+    }
+
+    @Override
+    public boolean isLinkBusy(int node) {
+        return services.peers().backlogBytes(node) >= BUSY_LINK_BYTES;
+    }
+
+    @Override
+    public void append(long index, Entry entry) {
+        services.store().append(id, index, entry.term(), entry.bytes());
+        appendedBytes += entry.bytes().length;
+    }
+
+    @Override
+    public void save(HardState state) {
+        record = record.with(state);
+        services.store().saveRecord(id, record.encode());
+    }
+
+    @Override
+    public long written() {
+        return services.store().written();
+    }
+
+    @Override
+    public long synced() {
+        return services.store().synced();
+    }
+
+    @Override
+    public long lineage() {
+        return services.store().lineage();
+    }
+
+    @Override
+    public boolean isSuspended() {
+        return groups.trust.isSuspended();
+    }
+
+    @Override
+    public boolean isDiskProven() {
+        return groups.trust.isProven(id);
+    }
+
+    @Override
+    public boolean mayRecoverUnaided(boolean isSoleVoter) {
+        return groups.trust.mayRecoverUnaided(isSoleVoter);
+    }
+
+    @Override
+    public @Nullable Set<Integer> excusedWitnesses() {
+        return groups.trust.excusedWitnesses();
+    }
+
+    @Override
+    public boolean isCatchingUp() {
+        return services.condition().isCatchingUp();
+    }
+
+    @Override
+    public boolean isRefused() {
+        return groups.trust.isRefused();
+    }
+
+    @Override
+    public boolean isFitToLead() {
+        return services.condition().isFitToLead();
+    }
+
+    @Override
+    public boolean isDiskSlow() {
+        return services.condition().isDiskSlow();
+    }
+
+    @Override
+    public List<Integer> plannedNodes() {
+        return services.map().get().nodesOf(id);
+    }
+
+    @Override
+    public void sendSnapshot(int node) {
+        groups.snapshots.requestTransfer(id, node);
+    }
+
+    @Override
+    public void removed(Membership proof) {
+        groups.lifecycle.remove(id, proof);
+    }
+
+    @Override
+    public void superseded(long term) {
+        groups.lifecycle.discard(id, term, "version 0.1.0 forced the others to go on without it");
+    }
+}

@@ -1,0 +1,191 @@
+package io.muster.node.replica;
+
+import io.muster.node.identity.GroupRecord;
+import io.muster.replication.Entry;
+import io.muster.replication.HardState;
+import io.muster.replication.Log;
+import io.muster.replication.LogPosition;
+import io.muster.state.api.GroupState;
+import io.muster.storage.Store;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rebuilds a node's replicas from its disk. It goes through the log once, and loads a group's snapshot when it comes to
+ * the group's first entry. So the groups grow and shrink together as they did before, within the memory that they had.
+ */
+final class GroupLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupLoader.class);
+    private static final long TRIM_EVERY_BYTES = 1 << 20;
+
+    private static final Comparator<Start> BY_POSITION =
+            Comparator.comparing(start -> start.header().position());
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private final Store.Contents contents;
+    private final NavigableMap<Integer, GroupRecord> records = new TreeMap<>();
+    private final NavigableSet<Integer> unloaded = new TreeSet<>();
+    private final Map<Integer, Start> children = new HashMap<>();
+
+    /** The groups whose entries follow from the state that was loaded. */
+    private final Int2ObjectMap<GroupReplica> replaying = new Int2ObjectOpenHashMap<>();
+
+    /** Empty and removed replicas, whose entries are left over from before. */
+    private final IntSet toErase = new IntOpenHashSet();
+
+    private long untrimmedBytes;
+
+    /** The state that a log starts from. */
+    private record Start(
+            SnapshotHeader header,
+            GroupState state,
+            @Nullable GroupReplica parent) {}
+
+    GroupLoader(ReplicaServices services, Replicas groups, Store.Contents contents) {
+        this.services = services;
+        this.groups = groups;
+        this.contents = contents;
+        contents.records().tailMap(0).forEach((id, bytes) -> records.put(id, GroupRecord.decode(bytes)));
+        unloaded.addAll(records.keySet());
+    }
+
+    void loadAll() {
+        if (contents.damaged()) {
+            LOG.error("The log on disk is damaged or old: every replica will be refilled from its peers");
+            records.replaceAll((_, record) -> record.with(record.hardState().damaged()));
+            records.forEach((id, record) -> services.store().saveRecord(id, record.encode()));
+        }
+        contents.readEntries(this::replay);
+        while (!unloaded.isEmpty()) { // In rising order, which puts parents before their children.
+            load(unloaded.first(), null);
+        }
+        groups.all().stream()
+                .filter(GroupReplica::hasState)
+                .forEach(group -> services.clock().observe(group.state().clusterTime()));
+    }
+
+    /** Takes the state that a replayed split has made. Returns false if the disk has no data of that child. */
+    boolean offer(GroupReplica parent, GroupState state, SnapshotHeader birth) {
+        int id = state.start();
+        GroupRecord record = records.get(id);
+        if (record == null) {
+            return false;
+        }
+        if (unloaded.contains(id) && record.base() == GroupRecord.Base.NONE) {
+            load(id, null);
+        } else if (unloaded.contains(id) && record.base() == GroupRecord.Base.SPLIT && !hasSnapshot(id)) {
+            children.merge(id, new Start(birth, state, parent), BinaryOperator.maxBy(BY_POSITION));
+        }
+        return record.base() != GroupRecord.Base.NONE;
+    }
+
+    private void replay(Store.LoggedEntry entry) {
+        int id = entry.group();
+        if (!replaying.containsKey(id) && unloaded.contains(id)) {
+            load(id, entry);
+        }
+        GroupReplica group = replaying.get(id);
+        if (group == null) {
+            if (toErase.remove(id)) {
+                services.store().erase(id);
+            }
+            return;
+        }
+        group.replica.restore(
+                new Entry(entry.term(), entry.bytes()), recordOf(id).hardState().commit());
+        group.applyCommitted(Long.MAX_VALUE);
+        untrimmedBytes += entry.bytes().length;
+        if (untrimmedBytes >= TRIM_EVERY_BYTES) {
+            untrimmedBytes = 0;
+            KeptLogs.trimTo(groups.all(), services.settings().keptLogBytes() / 2);
+        }
+    }
+
+    private void load(int id, Store.@Nullable LoggedEntry first) {
+        unloaded.remove(id);
+        GroupRecord record = recordOf(id);
+        if (record.base() == GroupRecord.Base.REMOVED) {
+            groups.lifecycle.addRemoved(id, record);
+            eraseLeftovers(id);
+            return;
+        }
+        // A crash can fall between a snapshot's adoption and the record that says so. For an empty replica the
+        // snapshot might instead be one that was being discarded, and fetching it again is safe.
+        boolean empty = record.base() == GroupRecord.Base.NONE;
+        boolean hasSnapshot = !empty && hasSnapshot(id);
+        Start start = hasSnapshot ? readSnapshot(id) : startWithoutSnapshot(id, record);
+        if (start == null
+                || (first != null && first.index() != start.header().position().index() + 1)) {
+            if (!empty) {
+                LOG.error("Group {}: its data on disk is damaged, and will be refilled from its peers", id);
+            }
+            groups.addEmpty(
+                    id,
+                    empty
+                            ? record.hardState()
+                            : HardState.empty(record.hardState().term()));
+            eraseLeftovers(id);
+            return;
+        }
+        Log log = new Log(start.header().position(), start.header().membership());
+        GroupRecord current = hasSnapshot ? GroupRecord.of(GroupRecord.Base.SNAPSHOT, record.hardState()) : record;
+        GroupReplica group = groups.add(id, current, log, start.state(), true);
+        group.pieces.restore(start.header().pieces());
+        if (start.parent() != null) {
+            start.parent().dependants.add(group);
+        }
+        replaying.put(id, group);
+    }
+
+    /** A snapshot goes at once, and entries if any turn up. */
+    private void eraseLeftovers(int id) {
+        if (hasSnapshot(id)) {
+            services.store().erase(id);
+        } else {
+            toErase.add(id);
+        }
+    }
+
+    private boolean hasSnapshot(int id) {
+        return services.store().snapshotBytes(id) > 0;
+    }
+
+    private GroupRecord recordOf(int id) {
+        return Objects.requireNonNull(records.get(id));
+    }
+
+    private @Nullable Start startWithoutSnapshot(int id, GroupRecord record) {
+        return switch (record.base()) {
+            case FOUNDED ->
+                new Start(
+                        new SnapshotHeader(LogPosition.BIRTH, record.membership()),
+                        services.states().empty(id, record.end()),
+                        null);
+            case SPLIT -> children.remove(id);
+            case NONE, SNAPSHOT, REMOVED -> null;
+        };
+    }
+
+    private @Nullable Start readSnapshot(int id) {
+        SnapshotReader reader = new SnapshotReader(services.states());
+        if (contents.readSnapshot(id, reader::add) != Store.SnapshotCondition.WHOLE) {
+            return null;
+        }
+        return new Start(reader.header(), reader.finish(), null);
+    }
+}

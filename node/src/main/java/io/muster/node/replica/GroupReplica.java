@@ -1,0 +1,435 @@
+package io.muster.node.replica;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.node.entry.Commands;
+import io.muster.node.entry.EntryBatch;
+import io.muster.node.entry.LazyState;
+import io.muster.node.entry.Pieces;
+import io.muster.node.flow.RoomOffer;
+import io.muster.node.flow.RoomReport;
+import io.muster.node.identity.GroupRecord;
+import io.muster.node.relay.LoneCaller;
+import io.muster.node.wire.CallSection;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.replication.Entry;
+import io.muster.replication.HardState;
+import io.muster.replication.Leader;
+import io.muster.replication.Log;
+import io.muster.replication.Membership;
+import io.muster.replication.RaftMessage;
+import io.muster.replication.Replica;
+import io.muster.state.api.GroupState;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.storage.Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** This node's replica of one group: its Raft, its state, and the applying of one to the other. */
+public final class GroupReplica {
+    /** A follower that is catching up applies no more than this in a turn, so that other groups are not held up. */
+    private static final long APPLIED_BYTES_PER_TURN = 1 << 20;
+
+    /** After so much has been applied, the commit is saved and announced, since what is not known to be committed stays in memory. */
+    private static final long COMMIT_NOTICE_BYTES = 1 << 20;
+
+    /** A few bytes of sparse vectors can ask for so much room, which is slow to fill. They ask before they run. */
+    private static final long SLOW_GROWTH_BYTES = 32 << 20;
+
+    public final int id;
+    public final Replica replica;
+    final GroupHost host;
+    final DigestAudit audit;
+    final LeadershipNotices notices;
+    final RoomOffer offer = new RoomOffer();
+    final Pieces pieces = new Pieces();
+
+    /** Groups split off this one whose state is on disk only as this one's snapshot and log. */
+    public final List<GroupReplica> dependants = new ArrayList<>();
+
+    long callsServed;
+    boolean active;
+    boolean retired;
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private final LongCalls longCalls;
+    private final SplitEntries splits;
+
+    private @Nullable LazyState state;
+    private @Nullable Primary primary;
+    private long appliedIndex;
+    private long savedIndex;
+    private long unnoticedBytes;
+    private boolean missedTick;
+
+    /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
+    private boolean wentAside;
+
+    GroupReplica(
+            ReplicaServices services,
+            Replicas groups,
+            int id,
+            GroupRecord record,
+            Log log,
+            @Nullable GroupState state,
+            boolean durable) {
+        this.services = services;
+        this.groups = groups;
+        longCalls = new LongCalls(services);
+        this.id = id;
+        this.state = state == null ? null : groups.hold(state);
+        appliedIndex = savedIndex = log.base().index();
+        host = new GroupHost(services, groups, id, offer, record);
+        replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
+        audit = new DigestAudit(services, groups, this);
+        notices = new LeadershipNotices(services, groups, this);
+        splits = new SplitEntries(services, groups, this);
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public long appliedIndex() {
+        return appliedIndex;
+    }
+
+    public long commitIndex() {
+        return replica.commit();
+    }
+
+    public boolean hasState() {
+        return state != null;
+    }
+
+    /** It waits while the group {@link #isBusy}, so work that can be left for later should look first. */
+    public GroupState state() {
+        return lazyState().get();
+    }
+
+    /** Whether another thread is applying a slow entry, which {@link #state} would wait for. */
+    public boolean isBusy() {
+        return state != null && state.isBusy();
+    }
+
+    LazyState lazyState() {
+        return Objects.requireNonNull(state);
+    }
+
+    public void moveTo(long planVersion, List<Integer> voters) {
+        asPrimary(leading -> leading.leader.moveTo(planVersion, voters));
+    }
+
+    public boolean handOver(int node) {
+        groups.activate(this);
+        Leader leader = replica.leader();
+        return leader != null && leader.handOver(node);
+    }
+
+    public void split(int slot) {
+        asPrimary(leading -> leading.split(slot));
+    }
+
+    public ReplicaReport report() {
+        Membership members = replica.log().membership();
+        Leader leader = replica.leader();
+        LazyState.Size size = size();
+        return new ReplicaReport(
+                id,
+                end(),
+                replica.term(),
+                replica.leaderId(),
+                members.version(),
+                members.voters(),
+                members.learners(),
+                leader == null ? List.of() : leader.lagging(),
+                replica.isRecovering(),
+                replica.waitingFor(),
+                replica.hardState().lost() || groups.trust.isRefused(),
+                size.restoring(),
+                appliedIndex,
+                callsServed,
+                size.objects(),
+                size.waiters(),
+                size.bytes());
+    }
+
+    /** Whether the replica has lost nothing, and has applied any split from before its recovery. */
+    boolean isSound() {
+        HardState hardState = replica.hardState();
+        return state != null && !hardState.lost() && appliedIndex >= hardState.trustedAfter();
+    }
+
+    void loseTrust(boolean dataLost) {
+        replica.loseTrust(dataLost);
+
+        noticeLeadership();
+        groups.activate(this);
+    }
+
+    long stateBytes() {
+        return size().bytes();
+    }
+
+    /** The index of the state that is on disk. */
+    long savedIndex() {
+        return savedIndex;
+    }
+
+    /** While this holds, the group's snapshot and log must stay on disk as they are. */
+    boolean isPinned() {
+        dependants.removeIf(
+                child -> child.host.base() != GroupRecord.Base.SPLIT || (child.retired && !child.isPinned()));
+        return !dependants.isEmpty();
+    }
+
+    void onCalls(int from, CallSection calls) {
+        noticeLeadership();
+        if (primary == null) {
+            tellLeadership(from);
+        } else {
+            notices.subscribe(from);
+            if (longCalls.admit(calls, primary)) {
+                primary.accept(from, calls.kind(), calls.bytes(), calls.offset(), calls.length());
+            }
+        }
+    }
+
+    void onRoomReport(int from, RaftMessage.Ack ack, RoomReport report) {
+        host.lanes.onAck(from, ack);
+        if (primary != null && ack.term() == replica.term()) {
+            long now = services.clock().now();
+            primary.offers.onAck(from, ack, report.room(), now);
+            primary.lags
+                    .of(from, now)
+                    .onOffer(report.pace(), now + services.settings().timing().electionMillis());
+            if (report.wantsSnapshot() && !ack.accepted()) {
+                replica.log().trimThrough(appliedIndex); // It can take only a snapshot, once that is small enough.
+            }
+        }
+    }
+
+    /** The calls that this replica has taken as the primary, and has yet to apply. */
+    long queuedBytes() {
+        return primary == null ? 0 : primary.queuedBytes();
+    }
+
+    void tellLeadership(int node) {
+        notices.subscribe(node);
+        notices.tell(node);
+    }
+
+    void tick() {
+        replica.tick();
+        noticeLeadership();
+        missedTick = isBusy();
+        if (primary != null && !missedTick) {
+            primary.tick(state());
+        } else if (state != null) {
+            state.handOver();
+        }
+    }
+
+    @Nullable
+    Primary primary() {
+        return primary;
+    }
+
+    boolean isPrimary() {
+        return primary != null;
+    }
+
+    long unappliedBytes() {
+        return replica.log().bytesAfter(appliedIndex) - replica.log().bytesAfter(replica.commit());
+    }
+
+    void replicate() {
+        replica.advance();
+        noticeLeadership();
+        if (primary != null) {
+            primary.propose();
+        }
+        replica.flush();
+    }
+
+    /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
+    void apply() {
+        if (wentAside && !isBusy()) {
+            wentAside = false;
+            state(); // This turn is for all that has waited, before the next slow entry takes the state away again.
+            if (missedTick && primary != null) {
+                missedTick = false;
+                primary.tick(state());
+            }
+        } else {
+            applyCommitted(Math.clamp(unappliedBytes() / 8, EntryBatch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
+        }
+        if (primary != null && !isBusy()) {
+            callsServed +=
+                    primary.serveReads(state(), groups.runs) + lazyState().takeCallsServed();
+        }
+        if (unnoticedBytes >= COMMIT_NOTICE_BYTES) {
+            unnoticedBytes = 0;
+            replica.saveCommit();
+            if (primary != null) {
+                primary.leader.announceCommit();
+            }
+        }
+        proposeOutcomes();
+        replica.flush();
+        replica.log().trimThrough(Math.min(appliedIndex, replica.trimIndex()));
+    }
+
+    /** Whether the next turn may find something to do even if no message comes. */
+    boolean isWaiting() {
+        return replica.awaitsDisk() || wentAside || (primary != null && primary.hasWork());
+    }
+
+    /** Unless it is to apply everything, it stops at a slow entry. */
+    void applyCommitted(long maxBytes) {
+        for (long bytes = 0; appliedIndex < replica.commit() && bytes < maxBytes; ) {
+            if (maxBytes != Long.MAX_VALUE && wentAside) {
+                return;
+            }
+            Entry entry = replica.log().entryAt(++appliedIndex);
+            bytes += entry.bytes().length;
+            unnoticedBytes += entry.bytes().length;
+            pieces.dropUnlessOfTerm(entry.term());
+            switch (entry.kind()) {
+                case Commands.PIECE -> pieces.add(entry);
+                case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
+                case Commands.CALLS -> applyCalls(entry);
+                case Commands.SPLIT -> splits.applySplit(entry);
+                case Commands.LEGACY_CEDE -> splits.applyCession(entry);
+                case Commands.ROUNDS ->
+                    state().applyOutcomes(entry.body(), primary == null ? Replies.NONE : services.replies());
+                case Commands.AUDIT -> groups.snapshots.audit(this);
+                default ->
+                    invariant(
+                            entry.kind() < Entry.FIRST_COMMAND,
+                            "the entry's kind is known",
+                            entry.kind(),
+                            appliedIndex);
+            }
+        }
+    }
+
+    /**
+     * Comes before this replica gives up its log, for a snapshot or for good. A split counts as stored on the majority
+     * that logged it, so each of those must make the child, or the child's only copy could be the primary's.
+     */
+    void applySplitsOf(Membership committed) {
+        noticeLeadership();
+        replica.commitSplitsOf(committed);
+        applyCommitted(Long.MAX_VALUE);
+    }
+
+    /** Makes a finished snapshot of this replica's own state its base on disk. */
+    void adopt(Store.SnapshotWriter snapshot, long index) {
+        adopt(snapshot, index, true);
+    }
+
+    /** Replaces the state by a peer's, whose snapshot is durable here. */
+    void install(Store.SnapshotWriter snapshot, SnapshotHeader header, Supplier<GroupState> restored) {
+        adopt(snapshot, header.position().index(), replica.holds(header.position()));
+        replica.install(header.position(), header.membership());
+        state = null; // Both may not fit.
+        state = groups.hold(restored.get());
+        appliedIndex = header.position().index();
+        pieces.restore(header.pieces());
+        groups.activate(this);
+    }
+
+    boolean canSplitAt(int slot, Membership membership) {
+        return slot > id && slot < end() && membership.learners().isEmpty();
+    }
+
+    /** Tells those who send calls here to look elsewhere. */
+    void retire() {
+        retired = true;
+        notices.tellAllToLookElsewhere();
+    }
+
+    private void adopt(Store.SnapshotWriter snapshot, long index, boolean keepLater) {
+        invariant(!isPinned(), "no child depends on the snapshot that is replaced");
+        services.store().adopt(id, snapshot, index, keepLater);
+        savedIndex = index;
+        if (host.base() != GroupRecord.Base.SNAPSHOT) {
+            host.saveBase(GroupRecord.Base.SNAPSHOT, replica.hardState());
+        }
+    }
+
+    private void wake() {
+        if (!retired) {
+            groups.activate(this);
+        }
+    }
+
+    private void proposeOutcomes() {
+        Leader leader = replica.leader();
+        if (state != null && !isBusy() && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
+            Room room = primary == null ? offer.room() : primary.room();
+            byte[] rounds = state().proposeOutcomes(leader == null ? 0 : replica.term(), room, this::wake);
+            if (leader != null && rounds != null) {
+                leader.propose(Commands.rounds(rounds));
+            }
+        }
+    }
+
+    private void applyCalls(Entry entry) {
+        groups.loneCaller.onCall(
+                LoneCaller.originOf(Commands.Calls.read(entry).envelopes()),
+                services.clock().now());
+        LazyState lazy = lazyState();
+        Replies replies = primary == null ? Replies.NONE : services.replies();
+        boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
+                || offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
+        if (isSlow && !groups.isLoading()) {
+            lazy.applyAside(List.of(entry), replies);
+            wentAside = true;
+        } else if (primary == null && !groups.isLoading() && lazy.hasRoom()) {
+            lazy.defer(entry);
+        } else {
+            lazy.applyNow(entry, replies);
+        }
+    }
+
+    private void applyPieces(List<Entry> all) {
+        if (groups.isLoading()) {
+            lazyState().applyNow(Pieces.join(all), Replies.NONE);
+        } else {
+            lazyState().applyAside(all, primary == null ? Replies.NONE : services.replies());
+            wentAside = true;
+        }
+    }
+
+    private void noticeLeadership() {
+        Leader leader = replica.leader();
+        if (leader != (primary == null ? null : primary.leader)) {
+            primary = leader == null ? null : new Primary(services, this, leader);
+        }
+        notices.tellAllOfNewPrimary();
+    }
+
+    private void asPrimary(Consumer<Primary> action) {
+        noticeLeadership();
+        if (primary != null) {
+            action.accept(primary);
+            groups.activate(this);
+        }
+    }
+
+    LazyState.Size size() {
+        return state == null ? LazyState.Size.NONE : state.size();
+    }
+
+    int end() {
+        return state == null ? -1 : state.end();
+    }
+}

@@ -1,0 +1,71 @@
+package io.muster.node.replica;
+
+import io.muster.node.entry.Commands;
+import io.muster.node.entry.EntryBatch;
+import io.muster.node.env.NodeSettings;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import io.muster.state.core.Room;
+import io.muster.state.records.Envelope;
+
+/**
+ * Keeps a call out of a group's log if a replica could not hold its copies. The replica may have a smaller heap than the
+ * node that took the call, or more data, or be holding the pieces of other calls. Only the last passes, so a call is
+ * put off at first, and then refused.
+ */
+final class LongCalls {
+    /** With this, the start of a call is refused as the whole would be, unless it has a record. */
+    private static final Room NO_ROOM = new Room(0, Integer.MIN_VALUE, Integer.MIN_VALUE, true);
+
+    private static final byte[] PUT_OFF = Status.LATER.result("a replica is short of room for so long a call");
+    private static final long PATIENCE_MILLIS = 3000;
+
+    /** So that a method which needs no room finds more arguments than it takes. */
+    private static final int KEPT_ARGUMENT_BYTES = 4 * Limits.MAX_NAME_BYTES;
+
+    private final ReplicaServices services;
+    private long shortSince;
+    private long lastShortAt = Long.MIN_VALUE / 2;
+
+    LongCalls(ReplicaServices services) {
+        this.services = services;
+    }
+
+    /** Returns whether the primary may take the calls. Otherwise they have been dealt with. */
+    boolean admit(CallSection calls, Primary primary) {
+        if (calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES
+                || primary.room().forRecords() >= (long) NodeSettings.ROOM_PER_LONG_CALL * calls.length()) {
+            return true;
+        }
+        Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
+        if (!run.next() || run.isCombined()) {
+            return true; // A total is made of modest calls, which every node takes.
+        }
+        long now = services.clock().now();
+        shortSince = now - lastShortAt > PATIENCE_MILLIS ? now : shortSince;
+        lastShortAt = now;
+        do {
+            CallView call = run.parseInto(new Envelope()).call();
+            boolean mayRefuse =
+                    run.start() == calls.offset() && call.argumentsLength() > KEPT_ARGUMENT_BYTES && !call.isSystem();
+            if (mayRefuse && now - shortSince >= PATIENCE_MILLIS && primary.leader.acceptsProposals()) {
+                primary.leader.propose(refusalOf(run, call));
+            } else {
+                services.replies().send(run.origin(), run.tag(), PUT_OFF);
+            }
+        } while (run.next());
+        return false;
+    }
+
+    /** The call keeps its identity and fingerprint, so a refusal is recorded as usual, and a copy gets its old result. */
+    private byte[] refusalOf(Envelopes run, CallView call) {
+        int length = call.argumentsOffset() + KEPT_ARGUMENT_BYTES - run.start();
+        ByteWriter start = new ByteWriter(length).raw(run.array(), run.start(), length);
+        Envelopes.end(start, 0);
+        return Commands.calls(0, services.clock().clusterTime(), NO_ROOM, start.array(), 0, length);
+    }
+}

@@ -1,0 +1,156 @@
+package io.muster.node.replica;
+
+import io.muster.node.identity.FolderEvidence;
+import io.muster.node.identity.GroupVote;
+import io.muster.node.identity.LocalReplicas;
+import io.muster.replication.Replica;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** How far this node's replicas can be trusted, taken together. They share a disk, so they share what is learned of it. */
+public final class ReplicaTrust implements LocalReplicas {
+    private final Replicas groups;
+    private final IntactSlots intact;
+
+    /** The slots that trusted replicas have held in this run. */
+    private final SlotRanges proven = new SlotRanges();
+
+    private @Nullable Set<Integer> excusedWitnesses;
+    private FolderEvidence evidence = FolderEvidence.NONE;
+    private boolean suspended;
+
+    ReplicaTrust(Replicas groups, IntactSlots intact) {
+        this.groups = groups;
+        this.intact = intact;
+    }
+
+    @Override
+    public void trustDisk(Set<Integer> absent) {
+        excusedWitnesses = absent;
+    }
+
+    void noteRangeOf(GroupReplica group) {
+        if (group.isSound()) {
+            intact.add(group.id, group.end());
+            if (!group.replica.isRecovering()) {
+                proven.add(group.id, group.end());
+            }
+        }
+    }
+
+    boolean isSuspended() {
+        return suspended;
+    }
+
+    /** Whether the folder is as good as lost, though it keeps its data until a vote lets it start over. */
+    boolean isRefused() {
+        return evidence.isRefusedByPartner() || (evidence.isRefused() && !isAnyTrusted());
+    }
+
+    /**
+     * Old copies could agree among themselves, so peers that know better first get a chance to say so. A sole voter whose
+     * files are a copy does not count on that.
+     */
+    boolean mayRecoverUnaided(boolean isSoleVoter) {
+        return !evidence.isRefused()
+                && (excusedWitnesses != null || !(evidence.isListening() || (isSoleVoter && evidence.isCopy())));
+    }
+
+    boolean isProven(int group) {
+        return proven.contains(group);
+    }
+
+    @Nullable
+    Set<Integer> excusedWitnesses() {
+        return excusedWitnesses;
+    }
+
+    @Override
+    public Set<Integer> partners() {
+        Set<Integer> nodes = new TreeSet<>();
+        replicas().forEach(replica -> nodes.addAll(replica.log().membership().everyone()));
+        return nodes;
+    }
+
+    @Override
+    public boolean areAllLost() {
+        return replicas().allMatch(replica -> replica.hardState().lost());
+    }
+
+    @Override
+    public boolean areAllTrusted() {
+        return replicas().noneMatch(Replica::isRecovering);
+    }
+
+    @Override
+    public boolean isAnyTrusted() {
+        return !replicas().allMatch(Replica::isRecovering);
+    }
+
+    @Override
+    public boolean isAnyServing() {
+        return replicas().anyMatch(replica -> replica.leaderId() != Replica.NOBODY);
+    }
+
+    @Override
+    public boolean isDiskProven() {
+        return isAnyTrusted()
+                && replicas()
+                        .noneMatch(replica ->
+                                replica.isRecovering() && !replica.hardState().lost());
+    }
+
+    @Override
+    public void suspend() {
+        suspended = true;
+        doubtDisk();
+    }
+
+    @Override
+    public void doubtDisk() {
+        proven.clear();
+        groups.all().forEach(group -> group.loseTrust(false));
+    }
+
+    @Override
+    public boolean hasVoter(int node) {
+        return replicas().anyMatch(replica -> replica.log().membership().isVoter(node));
+    }
+
+    @Override
+    public List<GroupVote> votesOnRefilling(int node, List<Integer> ids) {
+        return ids.stream()
+                .map(groups::find)
+                .filter(group -> group != null && group.hasState())
+                .map(group -> new GroupVote(group.id, group.replica.log().membership(), group.replica.canRefill(node)))
+                .toList();
+    }
+
+    @Override
+    public void useEvidence(FolderEvidence latest) {
+        evidence = latest;
+    }
+
+    @Override
+    public void onPeerReplaced(int node) {
+        for (GroupReplica group : groups.all()) {
+            group.replica.onPeerReplaced(node);
+            groups.activate(group);
+        }
+    }
+
+    @Override
+    public void loseTrust() {
+        excusedWitnesses = null;
+        intact.clear();
+        proven.clear();
+        groups.all().forEach(group -> group.loseTrust(true));
+    }
+
+    private Stream<Replica> replicas() {
+        return groups.all().stream().map(group -> group.replica);
+    }
+}

@@ -1,0 +1,325 @@
+package io.muster.node.replica;
+
+import io.muster.node.entry.ApplyCost;
+import io.muster.node.entry.CallRuns;
+import io.muster.node.entry.LazyState;
+import io.muster.node.flow.RoomOffer;
+import io.muster.node.flow.RoomReport;
+import io.muster.node.identity.GroupRecord;
+import io.muster.node.link.Leadership;
+import io.muster.node.relay.LoneCaller;
+import io.muster.node.wire.CallSection;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.ByteReader;
+import io.muster.replication.HardState;
+import io.muster.replication.Log;
+import io.muster.replication.LogPosition;
+import io.muster.replication.Membership;
+import io.muster.replication.RaftMessage;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.LooseEnd;
+import io.muster.storage.Store;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The replicas on this node: hands them their input and steps those that have work. */
+public final class Replicas {
+    /** The bytes of a run of calls this long must not change once a group has been given it. Shorter ones are copied. */
+    public static final int KEPT_RUN_BYTES = 1 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
+
+    private static final long FAR_BEHIND_ENTRIES = 64;
+
+    public final ReplicaTrust trust;
+
+    final ReplicaLifecycle lifecycle;
+    final Snapshots snapshots;
+    final Throttle throttle;
+    final CallRuns runs = new CallRuns();
+    final LoneCaller loneCaller = new LoneCaller();
+    long digestsCompared;
+    long digestMismatches;
+
+    private final ReplicaServices services;
+    private final IntactSlots intact;
+    private final MissedEntries missedEntries;
+    private final LazyState.Worker followerWorker;
+    private final NavigableMap<Integer, GroupReplica> inOrder = new TreeMap<>();
+    private final Int2ObjectMap<GroupReplica> byId = new Int2ObjectOpenHashMap<>();
+
+    private final List<GroupReplica> active = new ArrayList<>();
+    private @Nullable GroupLoader loader;
+
+    public Replicas(ReplicaServices services) {
+        this.services = services;
+        intact = new IntactSlots(services.store());
+        lifecycle = new ReplicaLifecycle(services, this, intact);
+        trust = new ReplicaTrust(this, intact);
+        missedEntries = new MissedEntries(services);
+        followerWorker = new LazyState.Worker(
+                services.followerThread(),
+                new CallRuns(),
+                services.settings().deferredEntryBytes(),
+                services.nodeThread());
+        snapshots = new Snapshots(services, this);
+        throttle = new Throttle(services, snapshots);
+    }
+
+    /** Restores the snapshots and replays the log. */
+    public void load(Store.Contents contents) {
+        intact.load(contents);
+        loader = new GroupLoader(services, this, contents);
+        loader.loadAll();
+        loader = null;
+    }
+
+    public Collection<GroupReplica> all() {
+        return inOrder.values();
+    }
+
+    public @Nullable GroupReplica find(int id) {
+        return byId.get(id);
+    }
+
+    public long digestsCompared() {
+        return digestsCompared;
+    }
+
+    public long digestMismatches() {
+        return digestMismatches;
+    }
+
+    public boolean hasLoneCaller() {
+        return loneCaller.isCalling(services.clock().now());
+    }
+
+    public boolean isAnyFarBehind() {
+        return all().stream()
+                .anyMatch(group -> group.replica.groupCommit() - group.appliedIndex() > FAR_BEHIND_ENTRIES);
+    }
+
+    /** Whether a group that could have another primary still has this one. */
+    public boolean hasGroupToHandOver() {
+        return all().stream()
+                .map(group -> group.replica.leader())
+                .anyMatch(leader -> leader != null && leader.hasHeir());
+    }
+
+    public List<LooseEnd> looseEnds() {
+        return all().stream()
+                .filter(group -> group.isPrimary() && group.hasState())
+                .filter(group -> !group.isBusy())
+                .flatMap(group -> group.state().looseEnds().stream())
+                .toList();
+    }
+
+    public List<ReplicaReport> reports() {
+        return all().stream().map(GroupReplica::report).toList();
+    }
+
+    public void onCalls(int from, CallSection calls) {
+        GroupReplica group = find(calls.group());
+        if (group == null) {
+            onWhoLeads(from, calls.group());
+        } else {
+            group.onCalls(from, calls);
+            activate(group);
+        }
+    }
+
+    public void onWhoLeads(int from, int id) {
+        GroupReplica group = find(id);
+        if (group == null) {
+            sendLeadership(from, id, Leadership.UNKNOWN);
+        } else {
+            group.tellLeadership(from);
+        }
+    }
+
+    public void onMessage(int from, int id, RaftMessage message, @Nullable RoomReport report) {
+        GroupReplica group = find(id);
+        if (group == null) {
+            group = lifecycle.greetStranger(from, id, message);
+        }
+        if (group != null) {
+            group.replica.receive(from, missedEntries.screen(group, message, throttle.isSwamped()));
+            if (report != null) {
+                group.onRoomReport(from, (RaftMessage.Ack) message, report);
+            }
+            activate(group);
+        }
+    }
+
+    public void onSnapshotChunk(int from, ByteReader in) {
+        snapshots.onChunk(from, in);
+    }
+
+    public void onSnapshotAck(int from, ByteReader in) {
+        snapshots.onAck(from, in);
+    }
+
+    public void onDigest(int from, int id, long index, long digest) {
+        GroupReplica group = find(id);
+        if (group != null) {
+            group.audit.onDigest(from, index, digest);
+        }
+    }
+
+    public void onLinkClosed(int node) {
+        for (GroupReplica group : all()) {
+            group.replica.onLinkClosed(node);
+            Primary primary = group.primary();
+            if (primary != null) {
+                primary.lags.onLinkClosed(node);
+            }
+            activate(group);
+        }
+    }
+
+    public void tick() {
+        long now = services.clock().now();
+        List<RoomOffer> offers = new ArrayList<>();
+        long stateBytes = snapshots.expectedBytes();
+        long largestSnapshot = 0;
+        long unsavedBytes = 0;
+        long pieceBytes = 0;
+        for (GroupReplica group : all()) {
+            group.tick();
+            trust.noteRangeOf(group);
+            activate(group);
+            LazyState.Size size = group.size();
+            stateBytes += size.bytes();
+            pieceBytes += group.pieces.bytes();
+            group.offer.observe(size.charges(), now);
+            offers.add(group.offer);
+            long snapshotBytes = services.store().snapshotBytes(group.id);
+            largestSnapshot = Math.max(largestSnapshot, snapshotBytes);
+            unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
+        }
+        // The log is freed only once every group has a new snapshot, and each is written beside its old one.
+        services.condition().update(now, stateBytes, unsavedBytes + largestSnapshot);
+        services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
+        throttle.review(all(), now);
+        KeptLogs.trim(all(), services);
+        snapshots.tick();
+    }
+
+    /** A turn's first step: commits, proposes and sends. Returns the bytes that primaries now have to apply. */
+    public long replicate() {
+        long unapplied = 0;
+        long queued = 0;
+        for (GroupReplica group : active) {
+            if (!group.retired) {
+                group.replicate();
+                unapplied += group.isPrimary() ? group.unappliedBytes() : 0;
+                queued += group.queuedBytes();
+            }
+        }
+        services.memory().setQueued(queued);
+        return unapplied;
+    }
+
+    /** Its second: primaries apply calls and answer them. */
+    public void serve() {
+        for (int i = 0; i < active.size(); i++) { // A split adds to the list.
+            GroupReplica group = active.get(i);
+            if (!group.retired && group.isPrimary()) {
+                group.apply();
+            }
+        }
+    }
+
+    /** Its last. Returns whether any group has more to apply. */
+    public boolean applyAsFollower() {
+        boolean more = false;
+        int kept = 0;
+        for (int i = 0; i < active.size(); i++) {
+            GroupReplica group = active.get(i);
+            if (!group.retired && !group.isPrimary()) {
+                group.apply();
+            }
+            boolean behind = !group.retired && group.unappliedBytes() > 0;
+            more |= behind && !group.isBusy();
+            group.active = behind || (!group.retired && group.isWaiting());
+            if (group.active) {
+                active.set(kept++, group);
+            }
+        }
+        active.subList(kept, active.size()).clear();
+        return more;
+    }
+
+    /** Works on snapshots and audits, and returns whether there is more to do at once. */
+    public boolean stepBackground(boolean idle) {
+        return snapshots.step(idle);
+    }
+
+    void activate(GroupReplica group) {
+        if (!group.active) {
+            group.active = true;
+            active.add(group);
+        }
+    }
+
+    LazyState hold(GroupState state) {
+        return new LazyState(
+                state,
+                runs,
+                followerWorker,
+                new ApplyCost(services.clock()::nanos, services.settings().pieceBytes()));
+    }
+
+    boolean isLoading() {
+        return loader != null;
+    }
+
+    /** Whether the start that is under way will make this child itself. */
+    boolean loaderTakes(GroupReplica parent, GroupState child, SnapshotHeader birth) {
+        return loader != null && loader.offer(parent, child, birth);
+    }
+
+    Collection<GroupReplica> before(int id) {
+        return inOrder.headMap(id).values();
+    }
+
+    GroupReplica add(int id, GroupRecord record, Log log, @Nullable GroupState state, boolean durable) {
+        GroupReplica group = new GroupReplica(services, this, id, record, log, state, durable);
+        inOrder.put(id, group);
+        byId.put(id, group);
+        activate(group);
+        return group;
+    }
+
+    GroupReplica addEmpty(int id, HardState hardState) {
+        GroupRecord record = GroupRecord.of(GroupRecord.Base.NONE, hardState);
+        services.store().saveRecord(id, record.encode());
+        return add(id, record, new Log(LogPosition.NOTHING, Membership.UNKNOWN), null, true);
+    }
+
+    void sendLeadership(int node, int id, Leadership leadership) {
+        services.junctions().tellLeadership(node, id, leadership);
+    }
+
+    void onNewPrimary(GroupReplica group) {
+        if (group.replica.leader() != null) {
+            LOG.info("Group {}: primary in term {}", group.id, group.replica.term());
+        }
+    }
+
+    void retire(GroupReplica group) {
+        snapshots.cancel(group);
+        snapshots.cancelDownload(group);
+        group.retire();
+        inOrder.remove(group.id);
+        byId.remove(group.id);
+    }
+}

@@ -1,0 +1,146 @@
+package io.muster.node.replica;
+
+import io.muster.node.identity.GroupRecord;
+import io.muster.replication.Log;
+import io.muster.replication.Replica;
+import io.muster.storage.Store;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next group to snapshot, so that the disk and the time to restart stay in proportion to the state. Saves
+ * start long before the log is at its limit and hurry only as it nears it, so that a steady load gets a steady trickle.
+ */
+final class SavePolicy {
+    /** A node that has written nothing for this long tidies up, which gives back a dropped namespace's disk. */
+    private static final long QUIET_MILLIS = 3000;
+
+    private static final long LULL_MILLIS = 100;
+    private static final long MOVE_EVERY_MILLIS = 250;
+
+    /** Saves have gathered their full speed by then, so that the {@link Throttle} seldom has to slow anybody. */
+    private static final double HURRIED_FULLNESS = 0.75;
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private long lastApplied;
+    private long changedAt;
+    private long rolledAt;
+    private long movedAt;
+    private boolean tidy;
+    private long startAtBytes;
+    private double leisure;
+    private double fullness;
+    private long snapshotBytes;
+    private long limitBytes;
+
+    SavePolicy(ReplicaServices services, Replicas groups) {
+        this.services = services;
+        this.groups = groups;
+        limitBytes = services.settings().snapshotAfterBytes();
+    }
+
+    /** Looks at the log and the groups again. Call it on a timer, and before {@link #next}. */
+    void review() {
+        snapshotBytes = 0;
+        long applied = 0;
+        boolean anyDue = false;
+        for (GroupReplica group : groups.all()) {
+            snapshotBytes += services.store().snapshotBytes(group.id);
+            applied += group.appliedIndex();
+            anyDue |= isDue(group);
+        }
+        long now = services.clock().now();
+        if (applied != lastApplied) {
+            lastApplied = applied;
+            changedAt = now;
+        }
+        long usualLimit = services.settings().snapshotAfterBytes();
+        tidy = now - changedAt >= QUIET_MILLIS || services.condition().isDiskLow();
+        limitBytes = Math.max(usualLimit, 2 * snapshotBytes);
+        if (services.condition().isDiskLow()) {
+            // Calls that add no data are still logged, and only the reserve is left for them.
+            limitBytes = Math.min(limitBytes, services.settings().diskReserveBytes() / 2);
+        }
+        long limit = tidy ? Math.min(limitBytes / 2, Math.max(usualLimit / 64, snapshotBytes / 2)) : limitBytes;
+        startAtBytes = Math.min(limit, Math.max(usualLimit / 8, snapshotBytes));
+        boolean lull = now - changedAt >= LULL_MILLIS;
+        fullness = lull ? 0 : (double) services.store().logBytes() / Math.max(1, limit);
+        leisure = anyDue || lull ? 0 : Math.clamp(2 - 2 * fullness / HURRIED_FULLNESS, 0, 1);
+    }
+
+    /** How little hurry there is: 1 while the log is short, and 0 near its limit or if nobody is writing. */
+    double leisure() {
+        return leisure;
+    }
+
+    long limitBytes() {
+        return limitBytes;
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
+    /** Whether the log is growing past so many times its limit, and cannot be freed until this group is saved. */
+    boolean isOverdue(GroupReplica group, double limits) {
+        return fullness >= limits
+                && (isDue(group) || Arrays.binarySearch(services.store().groupsPinningLog(), group.id) >= 0);
+    }
+
+    @Nullable
+    GroupReplica next(Predicate<GroupReplica> isFree) {
+        for (GroupReplica group : groups.all()) {
+            if (isDue(group) && canSave(group, isFree)) {
+                return group;
+            }
+        }
+        Store store = services.store();
+        if (store.logBytes() <= startAtBytes) {
+            return null;
+        }
+        long now = services.clock().now();
+        if (tidy && rolledAt < changedAt && now - rolledAt >= QUIET_MILLIS) {
+            rolledAt = now;
+            store.rollLog();
+        }
+        boolean mayMove = store.logBytes() > limitBytes / 2 && changedAt - movedAt >= MOVE_EVERY_MILLIS;
+        for (int id : store.groupsPinningLog()) { // A quiet group must not hold the shared log for ever.
+            GroupReplica group = groups.find(id);
+            if (group != null && canSave(group, isFree)) {
+                if (group.appliedIndex() > group.savedIndex()) {
+                    return group;
+                }
+                if (mayMove) {
+                    moveEntriesIfStuck(group);
+                }
+            }
+        }
+        return null;
+    }
+
+    /** No snapshot can cover entries that are not committed, so those of a group with no primary are written again. */
+    private void moveEntriesIfStuck(GroupReplica group) {
+        Log log = group.replica.log();
+        long logBytes = services.store().logBytes();
+        if (group.replica.leaderId() == Replica.NOBODY && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
+            for (long index = group.savedIndex() + 1; index <= log.lastIndex(); index++) {
+                group.host.append(index, log.entryAt(index));
+            }
+            movedAt = services.clock().now();
+        }
+    }
+
+    /** Whatever the log's size: a split's child has no snapshot of its own, and one that has shrunk wastes the disk. */
+    private boolean isDue(GroupReplica group) {
+        long slack = services.settings().snapshotAfterBytes() / 512;
+        return group.host.base() == GroupRecord.Base.SPLIT
+                || (services.store().snapshotBytes(group.id) > 2 * group.stateBytes() + slack
+                        && group.appliedIndex() > group.savedIndex());
+    }
+
+    private static boolean canSave(GroupReplica group, Predicate<GroupReplica> isFree) {
+        return group.hasState() && !group.isPinned() && isFree.test(group);
+    }
+}

@@ -1,0 +1,50 @@
+package io.muster.node.replica;
+
+import io.muster.node.identity.GroupRecord;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Entry;
+import io.muster.replication.Log;
+import io.muster.replication.LogPosition;
+import io.muster.replication.Membership;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A snapshot's first chunk: the point in the log that the state after it stands for.
+ *
+ * @param pieces what had been applied there of a call that is logged in {@code Pieces}
+ */
+record SnapshotHeader(LogPosition position, Membership membership, List<Entry> pieces) {
+    private static final int FORMAT = 1;
+
+    SnapshotHeader(LogPosition position, Membership membership) {
+        this(position, membership, List.of());
+    }
+
+    static SnapshotHeader of(GroupReplica group) {
+        Log log = group.replica.log();
+        return new SnapshotHeader(
+                log.positionAt(group.appliedIndex()), log.membershipAt(group.appliedIndex()), group.pieces.toList());
+    }
+
+    byte[] encode() {
+        ByteWriter out = new ByteWriter().varint(FORMAT);
+        position.write(out);
+        membership.write(out);
+        pieces.forEach(piece -> out.varint(piece.term()).blob(piece.bytes()));
+        return out.toArray();
+    }
+
+    static SnapshotHeader decode(byte[] chunk) {
+        ByteReader in = new ByteReader(chunk);
+        GroupRecord.expectFormat(in, FORMAT, "a snapshot");
+        LogPosition position = LogPosition.read(in);
+        Membership membership = Membership.read(in);
+        List<Entry> pieces = new ArrayList<>();
+        while (in.hasMore()) {
+            pieces.add(new Entry(in.varint(), in.blob()));
+        }
+        return new SnapshotHeader(position, membership, pieces);
+    }
+}

@@ -1,0 +1,371 @@
+package io.muster.node.replica;
+
+import io.muster.protocol.ByteReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a node's saves, uploads, downloads and audits between calls, in a bounded share of its thread. */
+final class Snapshots {
+    private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
+
+    /** Not counting those that are stuck, which must not keep other peers waiting. */
+    private static final int MAX_UPLOADS = 2;
+
+    private static final long PLAN_EVERY_MILLIS = 50;
+
+    /** While calls keep coming, background work gets this share of the thread, or down to the next if nobody waits for it. */
+    private static final double SHARE = 0.2;
+
+    private static final double LEISURELY_SHARE = 0.03;
+
+    /** A longer step was held up by something else, such as the collector. */
+    private static final long LONGEST_COUNTED_STEP_NANOS = 2_000_000;
+
+    /** A peer that is about to apply a split has no need of its child's snapshot, so a request has to be repeated. */
+    private static final long REPEAT_WITHIN_MILLIS = 1000;
+
+    /** What the jobs get of each turn while their snapshots keep too much memory, or calls wait for them. */
+    private static final long PRESSED_NANOS = 5_000_000;
+
+    private static final int PRESSED_STEPS = 256;
+
+    final SavePolicy policy;
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    /** A group has one job at most, besides an upload that has closed its snapshot. */
+    private final List<SnapshotJob> jobs = new ArrayList<>();
+
+    private final List<Download> downloads = new ArrayList<>();
+    private final Map<Request, Long> requestedAt = new HashMap<>();
+
+    /** Groups whose upload waits for a save. They begin no other, or saves in a row would keep it waiting for ever. */
+    private final Map<Integer, Long> wantedAt = new HashMap<>();
+
+    private long nextPlanAt;
+    private long restUntilNanos;
+    private int nextJob;
+    private long advancingUntil;
+    private long oldValueBytes;
+
+    /** Whether the open snapshots keep so much memory that they go before calls. */
+    private boolean pressed;
+
+    private record Request(int group, int node) {}
+
+    Snapshots(ReplicaServices services, Replicas groups) {
+        this.services = services;
+        this.groups = groups;
+        policy = new SavePolicy(services, groups);
+        restUntilNanos = services.clock().nanos();
+    }
+
+    void requestTransfer(int id, int node) {
+        GroupReplica group = Objects.requireNonNull(groups.find(id));
+        Request request = new Request(id, node);
+        long now = services.clock().now();
+        if (!group.hasState() || requestedAt.put(request, now) == null) {
+            return;
+        }
+        // A group with no primary logs nothing, so there is no lag to follow.
+        Primary primary = group.primary();
+        FollowerLag lag = primary != null ? primary.lags.of(node, now) : new FollowerLag(now);
+        if (lag.isInstalling(now)) {
+            return;
+        }
+        Upload underWay = uploadOf(group);
+        if (underWay != null && (underWay.node == node || !underWay.isStuck())) {
+            return;
+        }
+        cancel(underWay);
+        if (jobOf(group) instanceof SnapshotJob.Save && policy.leisure() < 1) {
+            wantedAt.put(id, now); // The log must be freed first, so the save goes to full speed.
+        } else if (givesWayToUpload(group)
+                && uploads().stream().filter(upload -> !upload.isStuck()).count() < MAX_UPLOADS) {
+            wantedAt.remove(id);
+            start(group, () -> new Upload(group, node, lag, services));
+        }
+    }
+
+    /** Takes the group's digest as of now, unless it is busy with a snapshot: the others will still compare theirs. */
+    void audit(GroupReplica group) {
+        if (jobOf(group) == null && !groups.isLoading()) {
+            jobs.add(new SnapshotJob.Digest(group));
+        }
+    }
+
+    /** A backup cannot wait, as the whole cluster is paused for it. What it displaces is started again later. */
+    void export(GroupReplica group, long backup) {
+        start(group, () -> new Export(group, backup, services));
+    }
+
+    void cancel(GroupReplica group) {
+        cancel(jobOf(group));
+        cancel(uploadOf(group));
+    }
+
+    void cancelDownload(GroupReplica group) {
+        Download download = downloadOf(group);
+        if (download != null) {
+            download.cancel();
+            downloads.remove(download);
+        }
+    }
+
+    void onChunk(int from, ByteReader in) {
+        int id = in.natural();
+        long term = in.varint();
+        long transfer = in.i64();
+        long stateBytes = in.varint();
+        long number = in.varint();
+        byte[] chunk = in.blob();
+        GroupReplica group = groups.find(id);
+        if (group == null) {
+            Download.acknowledge(services.peers(), from, id, transfer, Download.ALL_TAKEN);
+            return;
+        }
+        group.replica.observeTerm(term);
+        groups.activate(group);
+        Download download = downloadOf(group);
+        if (number == 0
+                && chunk.length > 0
+                && (download == null || (download.transfer != transfer && !download.isComplete()))) {
+            var announcement = new Download.Announcement(from, transfer, SnapshotHeader.decode(chunk), stateBytes);
+            cancelDownload(group);
+            long doubledBytes =
+                    downloads.stream().mapToLong(Download::doubledBytes).sum();
+            download = new Download(group, announcement, doubledBytes, services);
+            downloads.add(download);
+        }
+        if (download != null && download.transfer == transfer) {
+            download.onChunk(number, chunk);
+        }
+    }
+
+    void onAck(int from, ByteReader in) {
+        GroupReplica group = groups.find(in.natural());
+        long transfer = in.i64();
+        long chunks = in.varint();
+        Upload upload = group == null ? null : uploadOf(group);
+        if (upload != null && upload.node == from && upload.transfer == transfer) {
+            upload.onAck(chunks);
+            requestedAt.remove(new Request(upload.group.id, from));
+        }
+    }
+
+    /** How much more the node will hold once its downloads are installed. */
+    long expectedBytes() {
+        return downloads.isEmpty()
+                ? 0
+                : downloads.stream().mapToLong(Download::growthBytes).sum();
+    }
+
+    /** Whether saves, or the uploads that they wait for, are getting on. */
+    boolean isAdvancing() {
+        return services.clock().now() < advancingUntil;
+    }
+
+    /** What the open snapshots keep of values that have changed since. */
+    long oldValueBytes() {
+        return oldValueBytes;
+    }
+
+    long oldValueLimit() {
+        return Math.max(services.memory().spareBytes(), leastKeptBytes() / 2);
+    }
+
+    /** A snapshot may always keep the largest value that it is writing, and a chunk that holds it. */
+    private long leastKeptBytes() {
+        return 2L * services.settings().largestFrameBytes() + (4 << 20);
+    }
+
+    void tick() {
+        long now = services.clock().now();
+        if (now >= nextPlanAt) {
+            nextPlanAt = now + PLAN_EVERY_MILLIS;
+            limitKeptBytes();
+            requestedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);
+            wantedAt.values().removeIf(at -> now - at > REPEAT_WITHIN_MILLIS);
+            planSave();
+        }
+    }
+
+    boolean step(boolean idle) {
+        if (jobs.isEmpty() && downloads.isEmpty()) {
+            return false;
+        }
+        for (Download download : List.copyOf(downloads)) { // One that applies a split cancels its child's.
+            if (downloads.contains(download) && download.isOver(this)) {
+                downloads.remove(download);
+            }
+        }
+        if (jobs.removeIf(SnapshotJob::isOver)) {
+            planSave();
+        }
+        if (pressed || groups.throttle.waitsForSnapshots()) {
+            return hurry();
+        }
+        long start = services.clock().nanos();
+        SnapshotJob job = nextReadyJob();
+        if (job == null) {
+            return false;
+        }
+        double leisure = isAnyJobAwaited() || groups.throttle.needsSavesSoon() ? 0 : policy.leisure();
+        long end = start;
+        if ((idle && leisure == 0) || start - restUntilNanos >= 0) {
+            step(job);
+            end = services.clock().nanos();
+            long factor = Math.round(1 / (SHARE - leisure * (SHARE - LEISURELY_SHARE))) - 1;
+            restUntilNanos = end + factor * Math.clamp(end - start, 0, LONGEST_COUNTED_STEP_NANOS);
+        }
+        return leisure == 0 || end - restUntilNanos >= 0; // Otherwise the next call or tick is soon enough.
+    }
+
+    private boolean hurry() {
+        long start = services.clock().nanos();
+        for (int steps = 0; steps < PRESSED_STEPS && services.clock().nanos() - start < PRESSED_NANOS; steps++) {
+            SnapshotJob job = nextReadyJob();
+            if (job == null) {
+                return false;
+            }
+            step(job);
+        }
+        return true;
+    }
+
+    private void step(SnapshotJob job) {
+        job.step();
+        if (!(job instanceof SnapshotJob.Digest)) {
+            advancingUntil = services.clock().now() + Upload.STALL_MILLIS;
+        }
+    }
+
+    /** A snapshot keeps the old values of what calls change before it is written. Giving one up is the last resort. */
+    private void limitKeptBytes() {
+        long spare = services.memory().spareBytes();
+        long kept = jobs.stream().mapToLong(SnapshotJob::keptBytes).sum();
+        pressed = kept > spare / 2;
+        oldValueBytes = jobs.stream()
+                .filter(job ->
+                        !(job instanceof SnapshotJob.Digest) && !(job instanceof Upload upload && upload.isStuck()))
+                .mapToLong(SnapshotJob::oldValueBytes)
+                .sum();
+        if (kept > Math.max(2 * spare, leastKeptBytes())) {
+            SnapshotJob costliest = Collections.max(jobs, Comparator.comparingLong(SnapshotJob::keptBytes));
+            LOG.warn(
+                    "Group {}: giving up a snapshot, because calls change the data faster than it is written",
+                    costliest.group.id);
+            cancel(costliest);
+        }
+    }
+
+    private boolean isAnyJobAwaited() {
+        for (SnapshotJob job : jobs) {
+            if ((job instanceof Upload && !job.isDrained()) || job instanceof Export) {
+                return true;
+            }
+        }
+        return !wantedAt.isEmpty();
+    }
+
+    private @Nullable SnapshotJob nextReadyJob() {
+        for (int tried = 0; tried < jobs.size(); tried++) {
+            nextJob = (nextJob + 1) % jobs.size();
+            if (jobs.get(nextJob).canStep()) {
+                return jobs.get(nextJob);
+            }
+        }
+        return null;
+    }
+
+    private void planSave() {
+        policy.review();
+        uploads().forEach(this::makeWayForSave);
+        GroupReplica group =
+                jobs.stream().anyMatch(SnapshotJob.Save.class::isInstance) ? null : policy.next(this::maySave);
+        if (group != null) {
+            start(group, () -> new SnapshotJob.Save(group, services.store()));
+        }
+    }
+
+    /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
+    private void makeWayForSave(Upload upload) {
+        if (groups.throttle.waitsForSnapshots()) {
+            upload.hurry();
+        }
+        upload.readAhead(
+                policy.isOverdue(upload.group, 0.5)
+                        ? services.memory().spareBytes()
+                                / Math.max(MAX_UPLOADS, uploads().size())
+                        : 0);
+        if (upload.waitsForPeer() && policy.isOverdue(upload.group, upload.isStuck() ? 1 : 2)) {
+            cancel(upload);
+        }
+    }
+
+    private void start(GroupReplica group, Supplier<SnapshotJob> job) {
+        cancel(jobOf(group));
+        jobs.add(job.get());
+    }
+
+    private void cancel(@Nullable SnapshotJob job) {
+        if (job != null) {
+            job.cancel();
+            jobs.remove(job);
+        }
+    }
+
+    /** A busy group's save at leisure can take half a minute, which a group that lacks a replica cannot spare. */
+    private boolean givesWayToUpload(GroupReplica group) {
+        return isFree(group) || jobOf(group) instanceof SnapshotJob.Save;
+    }
+
+    private boolean maySave(GroupReplica group) {
+        return isFree(group) && !group.isBusy() && !wantedAt.containsKey(group.id);
+    }
+
+    /** An audit gives way to anything else. */
+    private boolean isFree(GroupReplica group) {
+        SnapshotJob job = jobOf(group);
+        return job == null || job instanceof SnapshotJob.Digest;
+    }
+
+    /** The job that keeps others from taking a snapshot of the group. */
+    @Nullable
+    SnapshotJob jobOf(GroupReplica group) {
+        return jobs.stream()
+                .filter(job -> job.group == group && !(job instanceof Upload && job.isDrained()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private List<Upload> uploads() {
+        return jobs.stream()
+                .filter(Upload.class::isInstance)
+                .map(Upload.class::cast)
+                .toList();
+    }
+
+    private @Nullable Upload uploadOf(GroupReplica group) {
+        return uploads().stream()
+                .filter(upload -> upload.group == group)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable Download downloadOf(GroupReplica group) {
+        return downloads.stream()
+                .filter(download -> download.group == group)
+                .findFirst()
+                .orElse(null);
+    }
+}

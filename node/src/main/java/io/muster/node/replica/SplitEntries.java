@@ -1,0 +1,51 @@
+package io.muster.node.replica;
+
+import io.muster.protocol.ByteReader;
+import io.muster.replication.Entry;
+import io.muster.replication.LegacyForces;
+import io.muster.replication.LogPosition;
+import io.muster.replication.Membership;
+import io.muster.state.api.GroupState;
+
+/** Applies the log entries that give the upper part of a group's range to a new group. */
+record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica parent) {
+    void applySplit(Entry entry) {
+        int slot = entry.body().natural();
+        if (parent.canSplitAt(slot, membership())) {
+            splitOff(slot, LegacyForces.birthBy(entry));
+        }
+    }
+
+    /** Only version 0.1.0 logged these, after a forced recovery. */
+    void applyCession(Entry entry) {
+        LogPosition standIn =
+                LegacyForces.standIn(parent.replica.log().termAt(parent.appliedIndex() - 1), parent.id, entry);
+        for (ByteReader slots = entry.body(); slots.hasMore(); ) {
+            int slot = slots.natural();
+            if (slot < parent.end()) {
+                splitOff(slot, standIn);
+            }
+        }
+    }
+
+    private void splitOff(int slot, LogPosition birth) {
+        Membership membership = membership();
+        groups.snapshots.cancel(parent);
+        // Before anything of the child's, so that a restart replays this far and finds its state.
+        parent.replica.saveCommit();
+        GroupState upper = parent.state().splitOff(slot);
+        if (membership.isVoter(services.self())) {
+            Membership founders = Membership.founding(membership.voters(), membership.planVersion());
+            groups.lifecycle.addChild(parent, upper, new SnapshotHeader(birth, founders));
+        }
+        Primary primary = parent.primary();
+        if (primary != null) {
+            primary.leader.announceCommit();
+            parent.notices.tellAll();
+        }
+    }
+
+    private Membership membership() {
+        return parent.replica.log().membershipAt(parent.appliedIndex());
+    }
+}

@@ -1,0 +1,161 @@
+package io.muster.node.replica;
+
+import io.muster.node.env.Lane;
+import io.muster.node.link.Topic;
+import io.muster.protocol.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Sends a snapshot to a peer, no faster than the peer takes it. Any loss ends it, and the peer asks again. */
+final class Upload extends SnapshotJob {
+    static final long STALL_MILLIS = 2000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
+
+    private static final int WINDOW_CHUNKS = 64;
+
+    /** A chunk holds whole values, so a few large ones fill the window too. */
+    private static final long WINDOW_BYTES = 4 << 20;
+
+    /** Leaves most of a link and of the peer's disk to callers. */
+    private static final long BYTES_PER_MILLI = 100_000;
+
+    final int node;
+    final long transfer;
+
+    private final ReplicaServices services;
+    private final FollowerLag lag;
+    private final long startedAt;
+    private final long stateBytes;
+    private final Queue<byte[]> unsent = new ArrayDeque<>();
+
+    /** For each chunk that has been sent and not taken, how much had been sent before it. */
+    private final LongArrayFIFOQueue untakenStarts = new LongArrayFIFOQueue();
+
+    private long unsentBytes;
+    private long readAheadBytes;
+    private long heardAt;
+    private long advancedAt;
+    private long sentBytes;
+    private long sent;
+    private long taken;
+    private boolean ended;
+    private boolean hurried;
+
+    Upload(GroupReplica group, int node, FollowerLag lag, ReplicaServices services) {
+        super(group);
+        this.node = node;
+        this.services = services;
+        transfer = services.random().nextLong();
+        startedAt = heardAt = advancedAt = services.clock().now();
+        stateBytes = group.stateBytes();
+        this.lag = lag;
+        lag.onSnapshotBegun(header.position().index(), stateBytes);
+    }
+
+    /** A peer that wants no more says that it has taken everything. */
+    void onAck(long chunks) {
+        heardAt = services.clock().now();
+        if (chunks > taken) {
+            taken = chunks;
+            advancedAt = heardAt;
+            lag.onSnapshotAdvanced(ended && taken >= sent, heardAt);
+        }
+        while (untakenStarts.size() > Math.max(0, sent - taken)) {
+            untakenStarts.dequeueLong();
+        }
+    }
+
+    /** Whether the peer still answers but takes nothing, as when its disk hangs or its heap is too small. */
+    boolean isStuck() {
+        return services.clock().now() - advancedAt > STALL_MILLIS;
+    }
+
+    @Override
+    long keptBytes() {
+        return super.keptBytes() + unsentBytes;
+    }
+
+    /** Lets up to this much of the snapshot wait in memory for the peer, so that the snapshot is closed sooner. */
+    void readAhead(long bytes) {
+        readAheadBytes = bytes;
+    }
+
+    /** Callers are waiting for it, so there is no point in leaving the link to them. */
+    void hurry() {
+        hurried = true;
+    }
+
+    /** Whether the snapshot stays open until the peer takes more. */
+    boolean waitsForPeer() {
+        return !isDrained() && !hasRoom();
+    }
+
+    @Override
+    boolean hasRoom() {
+        return unsentBytes < readAheadBytes || (unsent.isEmpty() && maySend());
+    }
+
+    @Override
+    void write(byte[] chunk) {
+        unsent.add(chunk);
+        unsentBytes += chunk.length;
+        sendWhatFits();
+    }
+
+    @Override
+    void end(long digest) {
+        write(new byte[0]);
+    }
+
+    @Override
+    boolean isOver() {
+        boolean over = taken == Download.ALL_TAKEN || services.clock().now() - heardAt > STALL_MILLIS;
+        if (over) {
+            cancel();
+        } else {
+            sendWhatFits();
+        }
+        return over;
+    }
+
+    private boolean maySend() {
+        return sent - taken < WINDOW_CHUNKS
+                && (untakenStarts.isEmpty() || sentBytes - untakenStarts.firstLong() < WINDOW_BYTES)
+                && (hurried || sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI);
+    }
+
+    private void sendWhatFits() {
+        while (!unsent.isEmpty() && maySend()) {
+            send(unsent.remove());
+        }
+    }
+
+    private void send(byte[] chunk) {
+        ByteWriter out = sent == 0
+                ? services.peers()
+                        .beginWithWatermarks(
+                                node,
+                                Lane.BULK,
+                                Topic.SNAPSHOT_CHUNK,
+                                SnapshotHeader.decode(chunk).membership().everyone())
+                : services.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
+        out.varint(group.id)
+                .varint(group.replica.term())
+                .i64(transfer)
+                .varint(stateBytes)
+                .varint(sent++)
+                .blob(chunk);
+        unsentBytes -= chunk.length;
+        untakenStarts.enqueue(sentBytes);
+        sentBytes += chunk.length;
+        if (chunk.length == 0) {
+            ended = true;
+            long millis = services.clock().now() - startedAt;
+            LOG.info("Group {}: sent node {} a snapshot of {} KiB in {} ms", group.id, node, sentBytes >> 10, millis);
+        }
+    }
+}

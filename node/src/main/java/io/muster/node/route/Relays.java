@@ -1,0 +1,74 @@
+package io.muster.node.route;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.node.relay.Relay;
+import io.muster.node.relay.Sessions;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A node's relays, each reached through the thread that owns it. */
+public final class Relays {
+    private final List<Hosted> all = new ArrayList<>();
+    private final AtomicLong backlogBytes = new AtomicLong();
+    private final long maxBacklogBytes;
+
+    private record Hosted(Relay relay, Executor thread) {}
+
+    public Relays(long maxBacklogBytes) {
+        this.maxBacklogBytes = maxBacklogBytes;
+    }
+
+    /** Replies that wait for their relays' threads. */
+    long backlogBytes() {
+        return backlogBytes.get();
+    }
+
+    public int count() {
+        return all.size();
+    }
+
+    public void add(Relay relay, Executor thread) {
+        invariant(all.size() < Envelopes.MAX_RELAYS, "a relay's number fits in an origin");
+        all.add(new Hosted(relay, thread));
+    }
+
+    void tellAll(Consumer<Relay> news) {
+        all.forEach(hosted -> hosted.thread().execute(() -> news.accept(hosted.relay())));
+    }
+
+    public void tellSessions(Consumer<Sessions> news) {
+        tellAll(relay -> news.accept(relay.sessions()));
+    }
+
+    public boolean haveClientsToMove() {
+        return all.stream().anyMatch(hosted -> hosted.relay().sessions().hasClientsToMove());
+    }
+
+    public void deliver(int index, byte[] bytes, int offset, int length) {
+        deliver(index, length, (relay, taken) -> relay.onReplies(bytes, offset, length, taken));
+    }
+
+    /** A result's bytes count only with the replies that first carried it. */
+    void deliverShared(int index, ByteReader tags, ByteReader result, int carriedBytes) {
+        deliver(index, tags.remaining() + carriedBytes, (relay, taken) -> relay.onSharedReplies(tags, result, taken));
+    }
+
+    /**
+     * Replies to a relay that only an earlier run of this node had are dropped. So are those that come faster than the
+     * relays take them, which ask again.
+     */
+    private void deliver(int index, int bytes, BiConsumer<Relay, Runnable> replies) {
+        if (index < all.size() && backlogBytes() <= maxBacklogBytes) {
+            Hosted hosted = all.get(index);
+            backlogBytes.addAndGet(bytes);
+            hosted.thread().execute(() -> replies.accept(hosted.relay(), () -> backlogBytes.addAndGet(-bytes)));
+        }
+    }
+}

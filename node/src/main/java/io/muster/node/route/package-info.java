@@ -1,0 +1,2 @@
+/** Takes relays' calls to their primaries, and the replies back. */
+package io.muster.node.route;

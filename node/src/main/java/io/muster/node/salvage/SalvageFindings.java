@@ -1,0 +1,27 @@
+package io.muster.node.salvage;
+
+import io.muster.placement.map.ClusterMap;
+import java.util.List;
+
+/**
+ * What a salvage found.
+ *
+ * @param map the newest that any folder had
+ * @param remarks on folders that are blank, damaged or old
+ * @param ranges in order, with the directory last
+ * @param renamedNamespaces those that have data, but whose own names were lost
+ */
+public record SalvageFindings(
+        ClusterMap map, List<String> remarks, List<Range> ranges, List<String> renamedNamespaces) {
+    /** How much of a range is in the backup. */
+    public enum Verdict {
+        /** Every acknowledged call, if no folder was an old copy. */
+        WHOLE,
+        /** Its state at some instant, after which more calls may have been acknowledged. */
+        PERHAPS_OLD,
+        NO_COPY
+    }
+
+    /** {@code absentNodes} held the range, and gave no sound folder. */
+    public record Range(int start, int end, Verdict verdict, List<Integer> absentNodes) {}
+}

@@ -1,0 +1,2 @@
+/** Rescues what stopped nodes' folders hold. */
+package io.muster.node.salvage;

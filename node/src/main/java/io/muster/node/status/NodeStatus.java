@@ -1,0 +1,130 @@
+package io.muster.node.status;
+
+import io.muster.placement.map.ReplicaReport;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Membership;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * What a node says of itself.
+ *
+ * @param logBytesWritten since the node started
+ * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
+ */
+public record NodeStatus(
+        int node,
+        long mapVersion,
+        List<ReplicaReport> replicas,
+        Pressure pressure,
+        CredentialStatus credentials,
+        Map<PathEvent, Long> events,
+        long logBytes,
+        long logBytesWritten,
+        long digestsCompared,
+        long digestMismatches) {
+
+    /** Whether it is short of memory or disk, and so refuses growth. */
+    public boolean full() {
+        return pressure.isFull();
+    }
+
+    public long count(PathEvent event) {
+        return events.getOrDefault(event, 0L);
+    }
+
+    /** What an operator should know of these nodes, though the cluster may be healthy. */
+    public static List<String> warningsOf(Collection<NodeStatus> nodes) {
+        return nodes.stream()
+                .sorted(Comparator.comparingInt(NodeStatus::node))
+                .flatMap(status -> Stream.concat(
+                                status.credentials.warnings().stream(), status.pressure.warnings().stream())
+                        .map(warning -> "node " + status.node + " " + warning))
+                .toList();
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter().varint(node).varint(mapVersion).varint(replicas.size());
+        replicas.forEach(report -> write(out, report));
+        pressure.write(out);
+        credentials.write(out);
+        for (PathEvent event : PathEvent.values()) {
+            out.varint(count(event));
+        }
+        return out.varint(logBytes)
+                .varint(logBytesWritten)
+                .varint(digestsCompared)
+                .varint(digestMismatches)
+                .toArray();
+    }
+
+    public static NodeStatus decode(byte[] bytes) {
+        ByteReader in = new ByteReader(bytes);
+        int node = in.natural();
+        long mapVersion = in.varint();
+        List<ReplicaReport> replicas = new ArrayList<>();
+        for (int left = in.count(); left > 0; left--) {
+            replicas.add(readReport(in));
+        }
+        return new NodeStatus(
+                node,
+                mapVersion,
+                replicas,
+                Pressure.read(in),
+                CredentialStatus.read(in),
+                readEvents(in),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint());
+    }
+
+    private static Map<PathEvent, Long> readEvents(ByteReader in) {
+        Map<PathEvent, Long> events = new EnumMap<>(PathEvent.class);
+        for (PathEvent event : PathEvent.values()) {
+            events.put(event, in.varint());
+        }
+        return events;
+    }
+
+    private static void write(ByteWriter out, ReplicaReport report) {
+        out.varint(report.group()).signed(report.end()).varint(report.term()).signed(report.primary());
+        out.varint(report.membershipVersion());
+        Membership.writeNodes(out, report.voters());
+        Membership.writeNodes(out, report.learners());
+        Membership.writeNodes(out, report.lagging());
+        Membership.writeNodes(out.bool(report.recovering()), report.waitingFor());
+        out.bool(report.lost())
+                .bool(report.restoring())
+                .varint(report.appliedIndex())
+                .varint(report.calls());
+        out.varint(report.objects()).varint(report.waiters()).varint(report.bytes());
+    }
+
+    private static ReplicaReport readReport(ByteReader in) {
+        return new ReplicaReport(
+                in.natural(),
+                (int) in.signed(),
+                in.varint(),
+                (int) in.signed(),
+                in.varint(),
+                Membership.readNodes(in),
+                Membership.readNodes(in),
+                Membership.readNodes(in),
+                in.bool(),
+                Membership.readNodes(in),
+                in.bool(),
+                in.bool(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint(),
+                in.varint());
+    }
+}

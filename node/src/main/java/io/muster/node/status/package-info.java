@@ -1,0 +1,2 @@
+/** What a node reports about itself. */
+package io.muster.node.status;

@@ -1,0 +1,198 @@
+package io.muster.node.tasks;
+
+import io.muster.objects.values.CommonResults;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gathers the attempts that a node's workers make at one set's tasks into batches. All the node's relays share it. Its
+ * lock, which also guards its {@link Claims}, is never held while writes are added up or encoded.
+ */
+final class AttemptBatcher {
+    private static final int MOST_MEMBERS = 8192;
+    private static final int MOST_PILES = 16_384;
+    private static final int WORTH_SENDING_BYTES = 1 << 20;
+
+    /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
+    private static final long NANOS_PER_BYTE = 4;
+
+    /** Longer than the gaps within a burst of attempts. */
+    private static final long LULL_NANOS = 3_000_000;
+
+    private static final long LONGEST_WAIT_NANOS = 100_000_000;
+
+    /** How often a batch that waits for the one before it looks again. */
+    private static final long RETRY_NANOS = 250_000;
+
+    final SetAddress set;
+    final int count;
+    final long id;
+
+    private final AttemptBatchers node;
+    private final Claims claims;
+
+    /** One attempt that is beaten takes its whole batch with it, so those that run that risk are kept apart. */
+    private enum Kind {
+        FIRST,
+        /** It was in a batch that was refused here. */
+        RESENT,
+        /** A duplicate, or an attempt that has also been sent to another node. */
+        RIVAL
+    }
+
+    private final Map<Kind, AttemptBatch> open = new EnumMap<>(Kind.class);
+
+    private int batchesUnderWay;
+    private long usedAt;
+
+    AttemptBatcher(AttemptBatchers node, SetAddress set, int count, long id) {
+        this.id = id;
+        this.node = node;
+        this.set = set;
+        this.count = count;
+        claims = new Claims(this, node);
+        usedAt = node.nanos();
+    }
+
+    synchronized void claim(WorkerCall caller) {
+        usedAt = node.nanos();
+        claims.hasReturned(caller.worker);
+        claims.add(caller.port, caller);
+    }
+
+    /** Keeps none of the writes' bytes. */
+    void finish(WorkerCall caller, List<TaskWrite> writes) {
+        AttemptBatch batch;
+        boolean counts;
+        synchronized (this) {
+            boolean expected = claims.expects(caller.worker);
+            batch = batchFor(caller, expected);
+            batch.hasStrangers |= !expected;
+            counts = batch.add(caller, usedAt);
+            batch.adding++;
+        }
+        batch.piles.add(counts ? writes : List.of());
+        synchronized (this) {
+            if (--batch.adding == 0 && batch.sealed) {
+                caller.port.atEndOfTurn(() -> batch.send(caller.port));
+            }
+            sealThoseDue(caller.port, false);
+        }
+    }
+
+    /** For an attempt that was too large for one call, and has been staged in parts as a batch of its own. */
+    synchronized void finishStaged(WorkerCall caller, long id, long[] receipts) {
+        usedAt = node.nanos();
+        claims.hasReturned(caller.worker);
+        AttemptBatch batch = new AttemptBatch(this, node.newPiles(), usedAt);
+        batch.add(caller, usedAt);
+        batchesUnderWay++;
+        batch.commit(caller.port, id, receipts, CommonResults.of(false));
+    }
+
+    private AttemptBatch batchFor(WorkerCall caller, boolean expected) {
+        usedAt = node.nanos();
+        boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);
+        Kind kind = hasRival ? Kind.RIVAL : caller.isRetry ? Kind.RESENT : Kind.FIRST;
+        return open.computeIfAbsent(kind, _ -> {
+            AttemptBatch opened = new AttemptBatch(this, node.newPiles(), usedAt);
+            caller.port.poll(() -> sealIfDue(caller.port, opened));
+            return opened;
+        });
+    }
+
+    /** The timer is left to the thread that opened a batch, unless there is a reason to look at it now. */
+    void sealThoseDue(BatcherPort port, boolean byTimeToo) {
+        for (Kind kind : Kind.values()) {
+            AttemptBatch batch = open.get(kind);
+            if (batch != null && (isComplete(batch) || (byTimeToo && nanosLeft(batch) <= 0))) {
+                seal(port, batch);
+            }
+        }
+    }
+
+    private synchronized long sealIfDue(BatcherPort port, AttemptBatch batch) {
+        long left = batch.sealed || isComplete(batch) ? 0 : nanosLeft(batch);
+        if (left <= 0 && !batch.sealed) {
+            seal(port, batch);
+        }
+        return left <= 0 ? -1 : left;
+    }
+
+    private boolean isComplete(AttemptBatch batch) {
+        return (!claims.expectsAttempts() && !batch.hasStrangers)
+                || batch.members.size() >= MOST_MEMBERS
+                || batch.piles.size() >= MOST_PILES
+                || (node.isCrowded() && batch.piles.bytes() >= WORTH_SENDING_BYTES);
+    }
+
+    /**
+     * The fallback, for when workers that were given tasks are slow or dead. While tasks are left to claim, waiting keeps
+     * workers from them, so it is cut shorter.
+     */
+    private long nanosLeft(AttemptBatch batch) {
+        long now = node.nanos();
+        long cost = NANOS_PER_BYTE * batch.piles.bytes();
+        long left = batch.lastJoinedAt + cost / 2 - now;
+        boolean hurried = batch.hurried && !claims.isExhausted();
+        left = hurried ? Math.min(left, batch.openedAt + 4 * cost - now) : left + LULL_NANOS;
+        if (batchesUnderWay > (cost < RETRY_NANOS ? 1 : 0)) {
+            left = Math.max(left, RETRY_NANOS);
+        }
+        return Math.min(left, batch.openedAt + LONGEST_WAIT_NANOS + (hurried ? 0 : 8 * cost) - now);
+    }
+
+    private void seal(BatcherPort port, AttemptBatch batch) {
+        batch.sealed = true;
+        batchesUnderWay++;
+        open.values().remove(batch);
+        if (batch.adding == 0) {
+            port.atEndOfTurn(() -> batch.send(port));
+        }
+    }
+
+    synchronized void noteUnclaimed(long unclaimed) {
+        claims.noteUnclaimed(unclaimed);
+    }
+
+    synchronized void expectAgain(WorkerCall caller, boolean hasRival) {
+        claims.expect(caller.worker, hasRival);
+    }
+
+    /** How a batch ended for the members whose tasks are now done. */
+    enum Ending {
+        WON,
+        /** Others had won their tasks, and perhaps the rest of what these workers hold. */
+        BEATEN,
+        ALL_DONE
+    }
+
+    synchronized void onEnded(BatcherPort port, List<WorkerCall> members, Ending ending) {
+        batchesUnderWay--;
+        if (ending == Ending.ALL_DONE) {
+            claims.end(port, members);
+        } else {
+            List<WorkerCall> leaving = new ArrayList<>();
+            for (WorkerCall member : members) {
+                if (member.claim == null) {
+                    leaving.add(member);
+                    claims.expect(member.worker, false); // It has more tasks, unless it is leaving.
+                } else {
+                    claims.add(port, member);
+                }
+            }
+            WorkerCall.answer(leaving, ending == Ending.BEATEN ? CommonResults.of(true) : Claims.NO_TASKS);
+        }
+        sealThoseDue(port, true);
+    }
+
+    /** Whether nobody waits here, and nobody has come since then. A batcher that is dropped too soon still works. */
+    synchronized boolean isUnusedSince(long time) {
+        return batchesUnderWay == 0
+                && open.isEmpty()
+                && claims.isEmpty()
+                && (usedAt - time < 0 || !claims.expectsAttempts());
+    }
+}

@@ -1,0 +1,191 @@
+package io.muster.node.tasks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.tasks.Claim;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import io.muster.protocol.Values;
+import io.muster.state.core.Slots;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+
+/** Takes workers' calls of {@code claim}, {@code stage} and {@code finish} to the node's batcher for their set. Thread-safe. */
+public final class AttemptBatchers {
+    private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
+    private static final Set<String> WORKERS_METHODS = Set.of("claim", "stage", "finish");
+    private static final Set<String> NODES_METHODS =
+            Set.of("grant", "watch", "decide", "applied", "settle", "join", "commit");
+    private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
+    private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
+
+    private final Map<Key, AttemptBatcher> batchers = new ConcurrentHashMap<>();
+    private final AtomicLong heldBytes = new AtomicLong();
+    private final LongSupplier nanoClock;
+    private final long maxBytes;
+
+    private record Key(SetAddress set, int count) {}
+
+    /** Writes that have yet to be applied take about {@code maxBytes} at most. */
+    public AttemptBatchers(LongSupplier nanoClock, long maxBytes) {
+        this.nanoClock = nanoClock;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Whether a client's call ends here, instead of going to the set. */
+    public static boolean takes(CallView call) {
+        if (!call.type().is(TYPE)) {
+            return false;
+        }
+        String method = call.method().toString();
+        return WORKERS_METHODS.contains(method) || NODES_METHODS.contains(method);
+    }
+
+    /** Keeps none of the call's bytes. It is answered through the port. */
+    public void accept(CallView call, BatcherPort port, long tag, BooleanSupplier gone) {
+        String method = call.method().toString();
+        try {
+            if (!WORKERS_METHODS.contains(method)) {
+                throw new Refusal(Status.DENIED, "only nodes may call tasks " + method);
+            }
+            if (call.isWithdrawal()) {
+                throw new Refusal(Status.WITHDRAWN, "the call was taken back");
+            }
+            ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+            Arguments arguments = new Arguments(method, in);
+            SetAddress set = SetAddress.of(call.namespace(), call.name().toArray());
+            Key key = new Key(set, (int) arguments.integer("COUNT", 0, Integer.MAX_VALUE));
+            long limit = call.waitLimitMillis();
+            long deadline = limit < 0 || limit > LONGEST_LIMIT_MILLIS
+                    ? WorkerCall.NO_DEADLINE
+                    : nanos() + TimeUnit.MILLISECONDS.toNanos(limit);
+            WorkerCall caller = new WorkerCall(port, tag, arguments.integer("WORKER"), call.isRetry(), deadline, gone);
+            switch (method) {
+                case "claim" -> {
+                    readClaim(caller, arguments, in);
+                    batcherOf(key, caller).claim(caller);
+                }
+                case "stage" -> stage(set, caller, arguments);
+                default -> finish(key, caller, arguments, in);
+            }
+        } catch (Refusal e) {
+            port.answer(tag, e.result());
+        } catch (MalformedException e) {
+            port.answer(tag, Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage()));
+        }
+    }
+
+    private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in) {
+        caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
+        long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
+        List<TaskWrite> writes = staged == null ? readWrites(arguments) : List.of();
+        if (in.hasMore()) {
+            readClaim(caller, arguments, in);
+        }
+        if (staged == null) {
+            batcherOf(key, caller).finish(caller, writes);
+        } else {
+            batcherOf(key, caller).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
+        }
+    }
+
+    /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
+    private void stage(SetAddress set, WorkerCall caller, Arguments arguments) {
+        long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
+        int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
+        List<TaskWrite> writes = readWrites(arguments);
+        arguments.end();
+        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
+        Piles piles = newPiles();
+        piles.add(writes);
+        List<WorkerCall> callers = List.of(caller);
+        caller.port.atEndOfTurn(() ->
+                piles.stage(caller.port, set, batch, part, caller.worker, () -> WorkerCall.moveOn(callers), staged -> {
+                    piles.release();
+                    byte[] failure = staged.failure();
+                    if (failure == null) {
+                        LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
+                        WorkerCall.answer(callers, Values.result(all.toArray()));
+                    } else {
+                        WorkerCall.fail(callers, failure);
+                    }
+                }));
+    }
+
+    private List<TaskWrite> readWrites(Arguments arguments) {
+        if (heldBytes.get() > maxBytes) {
+            throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
+        }
+        return TaskWrite.readAll(arguments);
+    }
+
+    private static long[] readStaged(Arguments arguments) {
+        long[] staged = arguments.longs("WRITES");
+        boolean valid =
+                staged.length % StagedPiece.LONGS == 1 && staged.length <= 1 + StagedPiece.LONGS * TaskCalls.MAX_WRITES;
+        if (!valid
+                || Arrays.stream(staged).anyMatch(number -> number < 0)
+                || StagedPiece.listOf(Arrays.copyOfRange(staged, 1, staged.length)).stream()
+                        .anyMatch(receipt -> receipt.slot() >= Slots.COUNT)) {
+            throw arguments.bad("WRITES must be a list, or a batch and the receipts that 'stage' returned for it");
+        }
+        return staged;
+    }
+
+    /** It is checked here, since a bad one would spoil the call that it shares. */
+    private static void readClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
+        int start = in.position();
+        Claim claim = Claim.read(caller.worker, arguments);
+        int length = in.position() - start;
+        if (in.hasMore()) {
+            caller.finalRead = new FinalRead(arguments.text("MAP"), arguments.text("KEY"));
+        }
+        arguments.end();
+        ByteWriter out = new ByteWriter(16 + length);
+        Values.write(out, caller.worker);
+        caller.claim = out.raw(in.array(), start, length).toArray();
+        caller.tasksWanted = claim.tasks();
+        long[] hint = claim.hint();
+        caller.hasMoreToDo = hint == null || hint.length > 0;
+    }
+
+    private AttemptBatcher batcherOf(Key key, WorkerCall caller) {
+        AttemptBatcher batcher = batchers.get(key);
+        return batcher != null
+                ? batcher
+                : batchers.computeIfAbsent(
+                        key, _ -> new AttemptBatcher(this, key.set, key.count, caller.port.random()));
+    }
+
+    void dropUnused() {
+        long time = nanos() - UNUSED_NANOS;
+        batchers.values().removeIf(batcher -> batcher.isUnusedSince(time));
+    }
+
+    Piles newPiles() {
+        return new Piles(heldBytes);
+    }
+
+    /** Whether batches must be sent on at once, for lack of memory. */
+    boolean isCrowded() {
+        return heldBytes.get() > maxBytes / 2;
+    }
+
+    long nanos() {
+        return nanoClock.getAsLong();
+    }
+}

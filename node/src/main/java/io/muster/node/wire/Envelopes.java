@@ -1,0 +1,232 @@
+package io.muster.node.wire;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.LittleEndian;
+import io.muster.protocol.MalformedException;
+import io.muster.state.records.Envelope;
+import java.util.List;
+
+/**
+ * A run of calls on their way from relays to a group, and into its log: each is a 32-bit length, its return address
+ * (a 32-bit origin and a 64-bit tag), its 64-bit fingerprint and the call as the client sent it. Runs are joined by
+ * concatenation. An envelope with no address holds a combined call, or in a log of version 1, a fold.
+ *
+ * <p>Calls that have the same operation and come one after another are a cohort. All but the first are only a header,
+ * and leave out the origin and the fingerprint too where those are as before. Flags in the length say so.
+ */
+public final class Envelopes {
+    /** The bit of a tag by which a relay asks to be told if its call parks. */
+    public static final long ASKS_IF_PARKED = 1L << 22;
+
+    private static final int RELAY_BITS = 8;
+    public static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int FOLD = -1;
+    private static final int COMBINED = -2;
+
+    static final int SAME_OPERATION = 1 << 31;
+    static final int SAME_ORIGIN = 1 << 30;
+    static final int SAME_FINGERPRINT = 1 << 29;
+    private static final int LENGTH_MASK = SAME_FINGERPRINT - 1;
+
+    public static final int MAX_RELAYS = 1 << RELAY_BITS;
+
+    private final ByteReader in = new ByteReader(new byte[0]);
+    private int start;
+    private int origin;
+    private long tag;
+    private long fingerprint;
+    private int callOffset;
+    private boolean follows;
+
+    // The latest whole call, which is parsed again when another turns out to follow it.
+    private final Envelope first = new Envelope();
+    private int firstOffset;
+    private int firstLength;
+    private boolean firstIsParsed;
+
+    /** How the primary treats a run. */
+    public enum Kind {
+        WRITES,
+        /** Writes that may have a record already, and then need no new log entry. */
+        RETRIES,
+        READS,
+        /** Reads that are being sent again. */
+        REREADS,
+        /** Combined calls that have not run, and may be added to others on their way. */
+        COMBINED;
+
+        private static final List<Kind> ALL = List.of(values());
+
+        public static Kind read(ByteReader in) {
+            return ofCode(in.upTo(ALL.size() - 1));
+        }
+
+        public static Kind ofCode(int code) {
+            return ALL.get(code);
+        }
+
+        public static Kind of(boolean read, boolean again) {
+            return read ? (again ? REREADS : READS) : (again ? RETRIES : WRITES);
+        }
+
+        public boolean isRead() {
+            return this == READS || this == REREADS;
+        }
+
+        @SuppressWarnings("EnumOrdinal") // The order above is part of the protocol between nodes.
+        public int code() {
+            return ordinal();
+        }
+    }
+
+    public static int origin(int node, int relay) {
+        return node << RELAY_BITS | relay;
+    }
+
+    public static int nodeOf(int origin) {
+        return origin >>> RELAY_BITS;
+    }
+
+    public static int relayOf(int origin) {
+        return origin & (MAX_RELAYS - 1);
+    }
+
+    /** Whether the relay wants to be told if the call with this tag parks. */
+    public static boolean asksIfParked(long tag) {
+        return (tag & ASKS_IF_PARKED) != 0;
+    }
+
+    /** Writes a combined call with no total, which asks for the records of the members in this run. */
+    public static void writeProbe(ByteWriter out, int origin, long tag, ByteWriter members) {
+        int begun = beginCombined(out);
+        CombinedView.begin(out, 0, new ByteWriter().i32(origin).i64(tag), members.size())
+                .raw(members.array(), 0, members.size());
+        end(out, begun);
+    }
+
+    /** A run of one call, whose reply no relay waits for. */
+    public static byte[] unawaited(int node, SystemCall call) {
+        ByteWriter out =
+                call.write(new ByteWriter().i32(0).i32(origin(node, 0)).i64(0).i64(0));
+        end(out, 0);
+        return out.toArray();
+    }
+
+    /** A {@link CombinedView} follows. Pass the result to {@link #end(ByteWriter, int)}. */
+    public static int beginCombined(ByteWriter out) {
+        return beginCombined(out, FleetShare.NONE);
+    }
+
+    /** The share takes the place of a tag and a fingerprint. */
+    public static int beginCombined(ByteWriter out, FleetShare share) {
+        return out.i32(0)
+                        .i32(COMBINED)
+                        .i64(share.cohort())
+                        .i64(share.packCounts())
+                        .size()
+                - HEADER_BYTES;
+    }
+
+    /** Sets the length of the envelope that was begun there. */
+    public static void end(ByteWriter out, int begun) {
+        LittleEndian.putInt(out.array(), begun, out.size() - begun - HEADER_BYTES);
+    }
+
+    public Envelopes wrap(byte[] bytes, int offset, int length) {
+        in.wrap(bytes, offset, length);
+        firstLength = -1;
+        return this;
+    }
+
+    /** The reader is left as it is. */
+    public Envelopes wrap(ByteReader run) {
+        return wrap(run.array(), run.position(), run.remaining());
+    }
+
+    /** As {@link ByteReader#release}. */
+    public void release() {
+        in.release();
+        first.call().release();
+    }
+
+    /** Moves to the next call, if there is one. */
+    public boolean next() {
+        if (!in.hasMore()) {
+            return false;
+        }
+        start = in.position();
+        int head = in.i32();
+        follows = (head & SAME_OPERATION) != 0;
+        if (follows ? firstLength < 0 : head > LENGTH_MASK) {
+            throw new MalformedException("an envelope refers to a call before it, and there is none");
+        }
+        origin = (head & SAME_ORIGIN) == 0 ? in.i32() : origin;
+        tag = in.i64();
+        fingerprint = (head & SAME_FINGERPRINT) == 0 ? in.i64() : fingerprint;
+        callOffset = in.skip(head & LENGTH_MASK);
+        if (!follows) {
+            firstOffset = callOffset;
+            firstLength = isCombined() || isFold() ? -1 : callLength();
+            firstIsParsed = false;
+        }
+        return true;
+    }
+
+    public int origin() {
+        return origin;
+    }
+
+    public long tag() {
+        return tag;
+    }
+
+    long fingerprint() {
+        return fingerprint;
+    }
+
+    public int start() {
+        return start;
+    }
+
+    public int end() {
+        return in.position();
+    }
+
+    public int callLength() {
+        return end() - callOffset;
+    }
+
+    public boolean isFold() {
+        return origin == FOLD;
+    }
+
+    public boolean isCombined() {
+        return origin == COMBINED;
+    }
+
+    /** Only for a combined call. */
+    public FleetShare share() {
+        return FleetShare.unpack(tag, fingerprint);
+    }
+
+    /** What a fold or a combined call holds. */
+    public ByteReader body() {
+        return new ByteReader(in.array(), callOffset, callLength());
+    }
+
+    public Envelope parseInto(Envelope envelope) {
+        if (!follows) {
+            return envelope.wrap(origin, tag, fingerprint, in.array(), callOffset, callLength());
+        }
+        if (!firstIsParsed) {
+            first.wrap(origin, tag, fingerprint, in.array(), firstOffset, firstLength);
+            firstIsParsed = true;
+        }
+        return envelope.wrapLike(first, origin, tag, fingerprint, callOffset, callLength());
+    }
+
+    public byte[] array() {
+        return in.array();
+    }
+}

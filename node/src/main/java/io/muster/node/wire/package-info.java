@@ -1,0 +1,2 @@
+/** How calls and replies are encoded between relays and primaries. */
+package io.muster.node.wire;

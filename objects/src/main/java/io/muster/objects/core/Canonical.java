@@ -1,0 +1,116 @@
+package io.muster.objects.core;
+
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Key;
+import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Operand;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Layout;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.Arrays;
+
+/**
+ * Checks an encoded value and rewrites it in the one form that all its encodings share: shortest varints, narrowest
+ * vectors, one NaN, keys in byte order. Stored values can then be compared and digested as bytes.
+ */
+public final class Canonical {
+    /** Leaves room in a result for a page's key and cursor. */
+    public static final int MAX_VALUE_BYTES = Limits.MAX_PAYLOAD_BYTES - (32 << 10);
+
+    /** A page puts its values inside a map inside a list, and must still be readable. */
+    public static final int MAX_NESTING = Limits.MAX_NESTING - 2;
+
+    private Canonical() {}
+
+    /** Reads a value, and returns a successful result that holds it. */
+    static byte[] result(ByteReader in) {
+        // A large value is nearly always the last argument, and already canonical, so it will fill the array exactly.
+        ByteWriter out = CommonResults.begin(in.remaining() + (in.remaining() > 1024 ? 0 : 16));
+        copy(in, out, 0);
+        if (out.size() > MAX_VALUE_BYTES) {
+            throw new Refusal(
+                    Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
+        }
+        return out.size() == out.array().length ? out.array() : out.toArray();
+    }
+
+    static Refusal repeated(Key key) {
+        String shown = new Key(key.bytes(), key.from(), key.from() + Math.min(key.length(), 100)).toString();
+        return new Refusal(Status.BAD_ARGUMENT, "a map holds the key '" + shown + "' twice");
+    }
+
+    private static void copy(ByteReader in, ByteWriter out, int depth) {
+        if (depth > MAX_NESTING) {
+            throw new Refusal(Status.TOO_LARGE, "a stored value may be nested at most " + MAX_NESTING + " deep");
+        }
+        if (Layout.isDenseArray(in.peek()) || Layout.isSparse(in.peek())) {
+            Operand.read(in).writeCanonical(out);
+            return;
+        }
+        int tag = in.u8();
+        out.u8(tag);
+        switch (tag) {
+            case Values.NULL, Values.FALSE, Values.TRUE -> {}
+            case Values.LONG -> out.signed(in.signed());
+            case Values.DOUBLE -> copyDouble(in, out);
+            case Values.TEXT -> Key.readAnyLength(in).writeTo(out);
+            case Values.BYTES -> {
+                int length = in.count();
+                out.varint(length).raw(in.array(), in.skip(length), length);
+            }
+            case Values.LIST -> {
+                int count = in.count();
+                out.varint(count);
+                for (int i = 0; i < count; i++) {
+                    copy(in, out, depth + 1);
+                }
+            }
+            case Values.MAP -> copyMap(in, out, depth);
+            default -> throw new MalformedException("unknown value tag " + tag);
+        }
+    }
+
+    private static void copyDouble(ByteReader in, ByteWriter out) {
+        out.i64(Double.doubleToLongBits(Double.longBitsToDouble(in.i64())));
+    }
+
+    private static void copyMap(ByteReader in, ByteWriter out, int depth) {
+        int count = in.upTo(in.remaining() / 2);
+        out.varint(count);
+        // Grown as entries prove to be there, so that nested false counts cannot each reserve a large table.
+        int[] starts = new int[Math.min(count, 16) + 1];
+        boolean ordered = true;
+        Key previous = null;
+        for (int i = 0; i < count; i++) {
+            if (i + 1 == starts.length) {
+                starts = Arrays.copyOf(starts, Math.min(count, 2 * i) + 1);
+            }
+            starts[i] = out.size();
+            Key key = Key.readAnyLength(in);
+            ordered &= previous == null || previous.compareTo(key) < 0;
+            previous = key;
+            copy(in, key.writeTo(out), depth + 1);
+        }
+        starts[count] = out.size();
+        if (!ordered) {
+            sortEntries(out.array(), starts, count);
+        }
+    }
+
+    private static void sortEntries(byte[] bytes, int[] starts, int count) {
+        int first = starts[0];
+        byte[] unsorted = Arrays.copyOfRange(bytes, first, starts[count]);
+        int[] order = Arrays.copyOf(starts, count);
+        KeyOrder.sort(bytes, order, count);
+        int at = first;
+        for (int start : order) {
+            int length = starts[Arrays.binarySearch(starts, 0, count, start) + 1] - start;
+            System.arraycopy(unsorted, start - first, bytes, at, length);
+            at += length;
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.muster.objects.core;
+
+/** What an object can do to the calls parked on it. Valid only during the method that received it. */
+public interface Context {
+    /** The group's clock in milliseconds: the same on every replica, and still while the group has no primary. */
+    long now();
+
+    /** Completes a parked call with a result: a status code, then a value or message. The array is never changed. */
+    void wake(long waiter, byte[] result);
+
+    /** Completes every call that was parked on this object before the current one, as {@link #wake} would. */
+    void wakeAll(byte[] result);
+
+    /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
+    void wakeAt(long time);
+
+    /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
+    default void roundEnded() {}
+
+    /** The same for an object that has one round, and knows how long that took. */
+    default void roundEnded(long millis) {}
+}

@@ -1,0 +1,62 @@
+package io.muster.objects.core;
+
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Limits;
+
+/** One call of a method. The object ends it by exactly one of complete, park, or throwing {@code Refusal}. */
+public interface Invocation extends Context {
+    String method();
+
+    /** The encoded arguments. The bytes must be copied if they are kept. */
+    ByteReader arguments();
+
+    /** Whether the call is replayed from a log entry of version 1, and so must do what it did then. */
+    default boolean isVersion1() {
+        return false;
+    }
+
+    /** The same for an entry of version 1 or 2. It must also reserve the room that it did then. */
+    default boolean isBeforeVersion3() {
+        return isVersion1();
+    }
+
+    /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */
+    default boolean isStaged() {
+        return false;
+    }
+
+    /** Answers with a result as {@link Values#result} makes it. Calls given the same array share it. */
+    void complete(byte[] result);
+
+    /** Answers with a long, without allocating. */
+    void complete(long value);
+
+    /** Leaves the call waiting, and returns the number by which to wake it. Numbers rise in arrival order. */
+    long park();
+
+    /**
+     * Takes room for the bytes that the call is about to add, or throws {@code Refusal}. So it must come before any
+     * change and any large allocation. The amount must be the same on every replica, and is free if it is not positive.
+     */
+    default void reserve(long bytes) {
+        reserveFootprint(Footprint.atMost(bytes));
+    }
+
+    /** The same for several values, given the sum of {@link Footprint#atMost} for each. */
+    default void reserveFootprint(long bytes) {}
+
+    /** Throws {@code Refusal} unless so much more is free, which the call needs only for a while. */
+    default void requireFree(long bytes) {}
+
+    /**
+     * For a value that is far larger than the calls that make it, which could otherwise be one that no node of this size
+     * can send. Throws {@code Refusal} unless the copies that reading it takes would fit.
+     */
+    default void requireRoomToSend(long resultBytes) {
+        requireFree(resultBytes > Limits.MODEST_PAYLOAD_BYTES ? 2 * resultBytes : 0);
+    }
+
+    /** Reports what a merge has added. Log entries of version 1 put off their calls by this, and must do so again. */
+    default void grew(long bytes) {}
+}

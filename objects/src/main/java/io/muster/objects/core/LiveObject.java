@@ -1,0 +1,70 @@
+package io.muster.objects.core;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/** One object's state. All its methods are called by one thread. */
+public interface LiveObject {
+    ObjectType type();
+
+    /**
+     * Runs a method: completes the call or parks it. To refuse, throws {@code Refusal} having changed nothing and
+     * woken nobody.
+     */
+    void apply(Invocation call);
+
+    /** Forgets a parked call whose wait limit has passed; the host answers it. Returns false to keep it waiting. */
+    default boolean withdraw(long waiter, Context context) {
+        return true;
+    }
+
+    /** The time asked for through {@link Context#wakeAt} has come. */
+    default void onTime(Context context) {}
+
+    /** Adds to the times that it holds: it has a timer, and was restored into a group with another clock. */
+    default void shiftTimes(long millis) {}
+
+    /** Whether it runs {@code delete} itself, and so keeps its name, instead of being removed. */
+    default boolean outlivesDeletion() {
+        return false;
+    }
+
+    /** The highest number that it has handed out as a lease or as its own identity, or that it started above. */
+    default long highestNumber() {
+        return 0;
+    }
+
+    /** Tells a new object the highest number of any deleted one, so that it cannot be taken for a predecessor. */
+    default void startAbove(long number) {}
+
+    /** The state as it is now, whatever calls follow. It must return quickly however large the object is. */
+    Saved save();
+
+    /** Adds one part of a saved state, in order, to an object fresh from {@link ObjectType#create()}. */
+    void restore(ByteReader part);
+
+    /** An estimate of the heap that the object holds, in constant time. */
+    long bytes();
+
+    /** A hint to load the data that is this many pointers away into the cache. The result means nothing. */
+    default long touch(int depth) {
+        return 0;
+    }
+
+    /** A state fixed at one instant. An object has at most one open at a time. */
+    interface Saved {
+        /**
+         * Writes the next part, of about 256 KiB at most unless one value is larger, and returns whether more follow.
+         * Equal states give equal parts, however they were reached: replicas compare them.
+         */
+        boolean writePart(ByteWriter out);
+
+        /** The heap that only this keeps alive by now, or -1 if that may be as much as the whole object took. */
+        default long keptBytes() {
+            return -1;
+        }
+
+        /** No more parts will be asked for, though some are left. */
+        default void abandon() {}
+    }
+}

@@ -1,0 +1,184 @@
+package io.muster.objects.map;
+
+import static io.muster.objects.core.ObjectType.Effect.GROWS;
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
+import static java.util.Map.entry;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Key;
+import io.muster.objects.vectors.StoredValues;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Layout;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of a map. It extends its contents rather than holding them, to save each map an object. */
+public final class LiveMap extends Entries {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "map",
+            LiveMap::new,
+            Map.ofEntries(
+                    entry("get", READS),
+                    entry("size", READS),
+                    entry("all", READS),
+                    entry("page", READS),
+                    entry("keys", READS),
+                    entry("remove", SHRINKS),
+                    entry("put", GROWS),
+                    entry("put-if-absent", GROWS),
+                    entry("set", GROWS),
+                    entry("compare-and-set", GROWS),
+                    entry("merge", GROWS),
+                    entry("merge-all", GROWS),
+                    entry("merge-and-get", GROWS)),
+            Merges.COMBINER);
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        switch (call.method()) {
+            case "merge" -> {
+                ByteReader in = call.arguments();
+                int start = in.position();
+                int length = in.remaining();
+                if (tryShortSum(in)) {
+                    call.complete(CommonResults.NULL);
+                } else {
+                    in.wrap(in.array(), start, length);
+                    if (!tryShort(call, false)) {
+                        merge(Merges.readOne(new Arguments(call)), call);
+                    }
+                }
+            }
+            case Combiner.METHOD -> mergeCombined(call);
+            case "merge-and-get" -> call.complete(mergeAndGet(call));
+            case "get" -> {
+                Arguments arguments = new Arguments(call);
+                Key key = arguments.key("KEY");
+                arguments.end();
+                call.complete(StoredValues.result(get(key)));
+            }
+            default -> applyOther(call, new Arguments(call));
+        }
+    }
+
+    private void applyOther(Invocation call, Arguments arguments) {
+        switch (call.method()) {
+            case "put" -> call.complete(StoredValues.result(put(call, arguments, true)));
+            case "put-if-absent" -> call.complete(StoredValues.result(put(call, arguments, false)));
+            case "set" -> call.complete(CommonResults.of(put(call, arguments, true) == null));
+            case "compare-and-set" -> call.complete(CommonResults.of(compareAndSet(call, arguments)));
+            case "remove" -> {
+                Key key = arguments.key("KEY");
+                arguments.end();
+                Object old = get(key);
+                store(call, key, old, null);
+                call.complete(StoredValues.result(old));
+            }
+            case "merge-all" -> {
+                if (!tryShort(call, true)) {
+                    merge(Merges.readAll(arguments), call);
+                }
+            }
+            case "size" -> {
+                arguments.end();
+                call.complete(size());
+            }
+            case "all" -> {
+                arguments.end();
+                call.complete(all());
+            }
+            case "keys" -> {
+                Key after = arguments.hasMore() ? arguments.key("AFTER") : null;
+                long limit = arguments.hasMore() ? arguments.integer("LIMIT", 1, Long.MAX_VALUE) : 0;
+                arguments.end();
+                call.complete(keys(after, (int) Math.min(limit, MAX_KEYS)));
+            }
+            case "page" -> {
+                Key after = arguments.hasMore() ? arguments.key("AFTER") : null;
+                long limit = arguments.integer("LIMIT", 1, Long.MAX_VALUE);
+                arguments.end();
+                call.complete(page(after, (int) Math.min(limit, MAX_KEYS)));
+            }
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private @Nullable Object put(Invocation call, Arguments arguments, boolean overwrite) {
+        Key key = arguments.key("KEY");
+        byte[] value = arguments.presentValue("VALUE");
+        arguments.end();
+        Object old = get(key);
+        if (overwrite || old == null) {
+            store(call, key, old, value);
+        }
+        return old;
+    }
+
+    private boolean compareAndSet(Invocation call, Arguments arguments) {
+        Key key = arguments.key("KEY");
+        byte[] expected = arguments.value("EXPECTED");
+        byte[] value = arguments.value("VALUE");
+        arguments.end();
+        Object old = get(key);
+        if (!Arrays.equals(StoredValues.result(old), expected)) {
+            return false;
+        }
+        store(call, key, old, Arrays.equals(value, CommonResults.NULL) ? null : value);
+        return true;
+    }
+
+    private void store(Invocation call, Key key, @Nullable Object old, byte @Nullable [] value) {
+        if (value != null) {
+            checkRoom(old == null ? 1 : 0, growth(key, old, StoredValues.weight(value)));
+            call.reserve(roomFor(key, old, StoredValues.weight(value)));
+        }
+        replace(key, old, value == null ? null : StoredValues.of(value));
+    }
+
+    private byte[] mergeAndGet(Invocation call) {
+        Merges merges = Merges.readOne(new Arguments(call));
+        Merges.Part only = merges.parts().get(0);
+        Layout layout = only.total().layout();
+        call.reserve((long) layout.type().width() * layout.length());
+        MergeStep.applyAll(merges, this, call);
+        return StoredValues.result(get(only.key()));
+    }
+
+    private boolean tryShort(Invocation call, boolean isMergeAll) {
+        // Earlier versions reserved other amounts.
+        ShortMerges merges = call.isBeforeVersion3() ? null : ShortMerges.of(call.arguments(), isMergeAll);
+        boolean merged = merges != null && merges.tryApply(this, call);
+        if (merged) {
+            call.complete(CommonResults.NULL);
+        }
+        return merged;
+    }
+
+    private void mergeCombined(Invocation call) {
+        ShortMerges merges = ShortMerges.readCombined(call.arguments());
+        if (merges == null) {
+            merge(Merges.readCombined(call.arguments()), call);
+        } else if (merges.tryApply(this, call)) {
+            call.complete(CommonResults.NULL);
+        } else {
+            merge(merges.toMerges(), call);
+        }
+    }
+
+    private void merge(Merges merges, Invocation call) {
+        MergeStep.applyAll(merges, this, call);
+        call.complete(CommonResults.NULL);
+    }
+}

@@ -1,0 +1,293 @@
+package io.muster.objects.map;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.KeyOrder;
+import io.muster.objects.core.Partial;
+import io.muster.objects.values.Key;
+import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.ShortValue;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Values;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one or more calls merge into a map, where every value is a number or a short vector: counts of words, or
+ * statistics by feature and bin. The keys and their totals lie in key order in one array, so adding two of these, or one
+ * to a map, is a single walk. It serves only what goes well, and {@link Merges} serves or refuses the rest.
+ */
+final class ShortMerges implements Partial {
+    /** Follows the members in a combined call, where {@link Merges} has 0 or 1. */
+    static final int KIND = 2;
+
+    /** A total is added to while a thread's other work waits, so it is kept to what takes a few milliseconds. */
+    static final int MAX_COMBINED_BYTES = 4 << 20;
+
+    /** Totals from other nodes are added up on the thread that sends heartbeats, and dozens may come at once. */
+    private static final int MAX_RECOMBINED_BYTES = 256 << 10;
+
+    private static final int HEAP_BYTES_WHEN_EMPTY = 96;
+
+    /** A long's result is no longer than this, and no other value weighs more than this or eight bytes an element. */
+    private static final int MOST_WEIGHT_OF_NUMBER = 12;
+
+    private final Merge merge;
+    private int members;
+
+    /** The sum of the members' largest integers: no order of them takes any key further from its start. */
+    private long magnitude;
+
+    /** Whether only the totals must fit, and not every order of the members. */
+    private boolean isCollapsed;
+
+    private ByteReader entries;
+
+    private record Target(Merge merge) {}
+
+    private ShortMerges(Merge merge, int members, long magnitude, ByteReader entries) {
+        this.merge = merge;
+        this.members = members;
+        this.magnitude = magnitude;
+        this.entries = entries;
+    }
+
+    /** From the arguments of merge-all or merge, or null unless they are of this kind. The reader does not move. */
+    static @Nullable ShortMerges of(ByteReader arguments, boolean isMergeAll) {
+        ByteReader in = rest(arguments);
+        try {
+            return in.u8() == (isMergeAll ? Values.MAP : Values.TEXT) ? read(in, isMergeAll ? in.count() : 1) : null;
+        } catch (Refusal | MalformedException e) {
+            return null;
+        }
+    }
+
+    private static @Nullable ShortMerges read(ByteReader in, int count) {
+        ByteReader entry = rest(in);
+        ShortValue value = new ShortValue();
+        int[] starts = new int[Math.min(count, 16)];
+        for (int i = 0; i < count; i++) {
+            if (i == starts.length) {
+                starts = Arrays.copyOf(starts, (int) Math.min(count, 16L * i));
+            }
+            starts[i] = in.position();
+            Key.read(in, "a key");
+            if (!value.readOperand(in)) {
+                return null;
+            }
+        }
+        int end = in.position();
+        Arguments options = new Arguments("", in);
+        Merge merge = options.merge();
+        options.end();
+        KeyOrder.sort(in.array(), starts, count);
+        ByteWriter out = new ByteWriter(end - entry.position() + count + 16);
+        long magnitude = 0;
+        for (int start : starts) {
+            int keyBytes = entry.wrap(in.array(), start, end - start).count();
+            out.varint(keyBytes).raw(in.array(), entry.skip(keyBytes), keyBytes);
+            if (!value.readOperand(entry) || !value.suits(merge)) {
+                return null;
+            }
+            value.writeTo(out);
+            magnitude = Math.max(magnitude, merge == Merge.SUM ? value.magnitude() : 0);
+        }
+        return new ShortMerges(merge, 1, magnitude, new ByteReader(out.array(), 0, out.size()));
+    }
+
+    /** Reads what {@link #writeTo} wrote, where it lies, or returns null if that was written by {@link Merges}. */
+    static @Nullable ShortMerges readCombined(ByteReader combined) {
+        ByteReader in = rest(combined);
+        Merge merge = Merge.read(in);
+        int members = in.natural();
+        if (in.u8() != KIND) {
+            return null;
+        }
+        ShortMerges merges = new ShortMerges(merge, members, in.varint(), in);
+        merges.isCollapsed = in.bool();
+        return merges;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+        merge.writeTo(out).varint(members).u8(KIND).varint(magnitude).bool(isCollapsed);
+        out.raw(entries.array(), entries.position(), entries.remaining());
+    }
+
+    @Override
+    public Object target() {
+        return new Target(merge);
+    }
+
+    @Override
+    public boolean absorb(Partial partial) {
+        if (!(partial instanceof ShortMerges other)
+                || merge != other.merge
+                || magnitude > Long.MAX_VALUE - other.magnitude
+                || Math.max(entries.remaining(), other.entries.remaining())
+                        > (other.isReceived() ? MAX_RECOMBINED_BYTES : MAX_COMBINED_BYTES)) {
+            return false;
+        }
+        Walk own = new Walk(entries);
+        Walk offered = new Walk(other.entries);
+        ByteWriter out = new ByteWriter(Math.max(entries.remaining(), other.entries.remaining()) / 8 * 9 + 16);
+        while (own.isOnEntry() || offered.isOnEntry()) {
+            int order = !own.isOnEntry() ? 1 : !offered.isOnEntry() ? -1 : own.compareTo(offered);
+            if (order == 0) {
+                if (!own.value.isLike(offered.value) || magnitude + other.magnitude > own.value.most()) {
+                    return false;
+                }
+                own.value.merge(merge, offered.value);
+                offered.next();
+            }
+            Walk first = order <= 0 ? own : offered;
+            first.value.writeTo(first.key().writeTo(out));
+            first.next();
+        }
+        entries = new ByteReader(out.array(), 0, out.size());
+        members += other.members;
+        magnitude += other.magnitude;
+        isCollapsed = false;
+        return true;
+    }
+
+    /** Merges into every key. Returns false, having changed nothing, if some key holds what this cannot add to. */
+    boolean tryApply(Entries map, Invocation call) {
+        ShortValue held = new ShortValue();
+        KeyTree.Cursor cursor = map.cursor();
+        int keys = 0;
+        int newKeys = 0;
+        long growth = 0;
+        long room = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
+            Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
+            if (old == null) {
+                long weight = Math.max(MOST_WEIGHT_OF_NUMBER, (long) Long.BYTES * given.value.length());
+                newKeys++;
+                growth += Entries.growth(given.key(), null, weight);
+                room += Entries.roomFor(given.key(), null, weight);
+            } else if (!held.load(old, merge)
+                    || !held.isLike(given.value)
+                    || !held.suits(merge)
+                    || (magnitude > 0 && held.magnitude() >= held.most() - magnitude)) {
+                return false;
+            }
+            room += merge == Merge.SUM ? given.value.layerBytes() : 0;
+        }
+        call.reserveFootprint(room);
+        call.requireFree(Merges.roomForOldValues(keys));
+        map.checkRoom(newKeys, growth);
+        map.beforeChanging(keys);
+        cursor = map.cursor();
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
+            Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
+            if (old == null) {
+                map.replace(given.key(), null, given.value.store(null));
+                cursor.reset();
+            } else {
+                held.load(old, merge);
+                held.merge(merge, given.value);
+                map.update(cursor, given.key(), old, held);
+            }
+        }
+        return true;
+    }
+
+    /** The same merges, in the form that can do or refuse anything. */
+    Merges toMerges() {
+        ByteWriter parts = new ByteWriter();
+        int keys = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
+            given.key().writeTo(parts).varint(magnitude).varint(1);
+            given.value.writeAsTerm(parts, members == 1 || isCollapsed);
+        }
+        ByteWriter out =
+                merge.writeTo(new ByteWriter()).varint(members).bool(true).varint(keys);
+        return Merges.readCombined(
+                new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()));
+    }
+
+    @Override
+    public boolean isSum() {
+        return merge == Merge.SUM;
+    }
+
+    @Override
+    public long growth() {
+        long bytes = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
+            bytes += Merges.HEAP_BYTES_PER_KEY + given.key().length() + (long) Long.BYTES * given.value.length();
+        }
+        return bytes;
+    }
+
+    @Override
+    public void collapse() {
+        isCollapsed = true;
+    }
+
+    @Override
+    public void retain() {
+        if (isReceived()) {
+            entries = new ByteReader(entries.raw(entries.remaining()));
+        }
+    }
+
+    @Override
+    public int members() {
+        return members;
+    }
+
+    @Override
+    public long bytes() {
+        return HEAP_BYTES_WHEN_EMPTY + entries.remaining() / 8 * 9L;
+    }
+
+    /** Whether it lies in a combined call. An array of its own has the entries at its start. */
+    private boolean isReceived() {
+        return entries.position() > 0;
+    }
+
+    private static ByteReader rest(ByteReader in) {
+        return new ByteReader(in.array(), in.position(), in.remaining());
+    }
+
+    /** Decodes the entries one at a time. */
+    private static final class Walk {
+        final ByteReader in;
+        final ShortValue value = new ShortValue();
+        int keyFrom;
+        int keyTo;
+
+        Walk(ByteReader entries) {
+            in = rest(entries);
+            next();
+        }
+
+        boolean isOnEntry() {
+            return keyFrom >= 0;
+        }
+
+        void next() {
+            if (!in.hasMore()) {
+                keyFrom = -1;
+                return;
+            }
+            int keyBytes = in.count();
+            keyFrom = in.skip(keyBytes);
+            keyTo = keyFrom + keyBytes;
+            value.read(in);
+        }
+
+        Key key() {
+            return new Key(in.array(), keyFrom, keyTo);
+        }
+
+        int compareTo(Walk other) {
+            return Arrays.compareUnsigned(in.array(), keyFrom, keyTo, other.in.array(), other.keyFrom, other.keyTo);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package io.muster.objects.rendezvous;
+
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.Roster;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** A barrier's named parties: which have arrived in this round, and the last round in which each arrived. */
+final class Attendance {
+    /** The last round of a party that arrived under version 1, where a party never left. */
+    static final long EVERY_ROUND = Long.MAX_VALUE;
+
+    /** So many parties that have left are remembered, beyond as many as the fleet has. */
+    private static final int DEPARTED_KEPT = 65_536;
+
+    private Roster roster = new Roster();
+
+    // Both by place in the roster.
+    private final BitSet arrived = new BitSet();
+    private long[] lastRounds = {};
+
+    private int arrivals;
+    private long forgottenBefore;
+    private int restored;
+
+    int arrivals() {
+        return arrivals;
+    }
+
+    int known() {
+        return roster.size();
+    }
+
+    boolean knows(Object party) {
+        return roster.placeOf(party) >= 0;
+    }
+
+    /** Whether a round that has opened is known to have done so without the party. */
+    boolean missed(Object party, long openedRound) {
+        int place = roster.placeOf(party);
+        return place < 0 ? openedRound >= forgottenBefore : lastRounds[place] < openedRound;
+    }
+
+    void arrive(Object party, long round) {
+        int place = roster.placeOf(party);
+        if (place < 0) {
+            place = roster.add(party);
+            makeRoom();
+        }
+        lastRounds[place] = round;
+        if (!arrived.get(place)) {
+            arrived.set(place);
+            arrivals++;
+        }
+    }
+
+    void endRound(long round, int parties) {
+        if (roster.size() > 2 * parties + DEPARTED_KEPT) {
+            Roster stayed = new Roster();
+            arrived().forEach(stayed::add);
+            roster = stayed;
+            lastRounds = new long[stayed.size()];
+            Arrays.fill(lastRounds, round);
+            forgottenBefore = round;
+        }
+        arrived.clear();
+        arrivals = 0;
+    }
+
+    Stream<Object> arrived() {
+        return arrived.stream().mapToObj(roster::at);
+    }
+
+    /** Numbered parties are expected from the start, and others if they came to the round before. */
+    Stream<Object> missing(long round, int parties) {
+        if (roster.size() > 0 && roster.at(0) instanceof Long) {
+            return LongStream.range(0, parties).<Object>mapToObj(Long::valueOf).filter(party -> !hasArrived(party));
+        }
+        return IntStream.range(0, roster.size())
+                .filter(place -> !arrived.get(place) && lastRounds[place] >= round - 1)
+                .mapToObj(roster::at);
+    }
+
+    private boolean hasArrived(Object party) {
+        int place = roster.placeOf(party);
+        return place >= 0 && arrived.get(place);
+    }
+
+    private void makeRoom() {
+        if (lastRounds.length < roster.size()) {
+            lastRounds = Arrays.copyOf(lastRounds, 2 * roster.size());
+        }
+    }
+
+    void writeArrivals(ByteWriter out) {
+        out.blob(arrived.toByteArray());
+    }
+
+    void restoreArrivals(ByteReader in) {
+        arrived.or(BitSet.valueOf(in.blob()));
+        arrivals = arrived.cardinality();
+    }
+
+    RecordRuns save(RecordRuns records, int partyTag, int lastRoundTag, int forgottenTag) {
+        return roster.save(records, partyTag)
+                .add(lastRoundTag, Arrays.copyOf(lastRounds, roster.size()))
+                .add(forgottenTag, new long[] {forgottenBefore});
+    }
+
+    void restoreParty(ByteReader record) {
+        roster.restore(record);
+        makeRoom();
+        lastRounds[roster.size() - 1] = EVERY_ROUND;
+    }
+
+    void restoreLastRound(ByteReader record) {
+        lastRounds[restored++] = record.varint();
+    }
+
+    void restoreForgotten(ByteReader record) {
+        forgottenBefore = record.varint();
+    }
+
+    long bytes() {
+        return 96 + roster.bytes() + 2L * Long.BYTES * roster.size();
+    }
+}

@@ -1,0 +1,46 @@
+package io.muster.objects.rendezvous;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Layout;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** What one or more parties bring to a round of an allreduce. */
+sealed interface Contribution permits Contributions, PartyValue {
+    /** Of a party that counted before fingerprints were kept. It matches anything. */
+    int NO_FINGERPRINT = 0;
+
+    /**
+     * What all the parties of a round must agree on.
+     *
+     * @param operation a merge's name, "allgather", or "broadcast from party N"
+     * @param layout null unless they are merged
+     */
+    record Terms(int parties, String operation, @Nullable Layout layout) {
+        @Override
+        public String toString() {
+            return "the " + operation + " of " + parties + " parties" + (layout == null ? "" : " with " + layout);
+        }
+    }
+
+    long round();
+
+    Terms terms();
+
+    /** Whether its calls wait for the round's result. */
+    boolean waits();
+
+    int members();
+
+    int party(int member);
+
+    /** Tells a repeat of a party's contribution from another one, but for one chance in four billion. */
+    int fingerprint(int member);
+
+    /** Of the bytes from {@code start} up to the reader's place. */
+    static int fingerprintOf(ByteReader in, int start) {
+        CRC32C crc = new CRC32C();
+        crc.update(in.array(), start, in.position() - start);
+        return crc.getValue() == NO_FINGERPRINT ? 1 : (int) crc.getValue();
+    }
+}

@@ -1,0 +1,189 @@
+package io.muster.objects.rendezvous;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Partial;
+import io.muster.objects.core.Roster;
+import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.Merge;
+import io.muster.objects.vectors.Operand;
+import io.muster.objects.vectors.Total;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Layout;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What one or more parties contribute to a round of an allreduce: who they are, and the total of their vectors. */
+final class Contributions implements Partial, Contribution {
+    private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
+    private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
+
+    static final Combiner COMBINER = new Combiner() {
+        @Override
+        public @Nullable Partial of(CallView call) {
+            boolean waits = call.method().is(REDUCE);
+            if ((!waits && !call.method().is(CONTRIBUTE)) || call.argumentsLength() > Limits.MODEST_PAYLOAD_BYTES) {
+                return null;
+            }
+            try {
+                ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+                return readOne(new Arguments("", in), waits);
+            } catch (Refusal | MalformedException e) {
+                return null;
+            }
+        }
+
+        @Override
+        public Partial read(byte[] bytes, int offset, int length) {
+            try {
+                return readCombined(new ByteReader(bytes, offset, length), false);
+            } catch (Refusal e) {
+                throw new MalformedException("bad combined contributions: " + e.getMessage());
+            }
+        }
+    };
+
+    private final Target target;
+    private final Total total;
+
+    /** For each member, its party and then its fingerprint. A party that has been run twice may be there twice. */
+    private int[] contributors;
+
+    private int members;
+
+    /** All that the calls have in common. */
+    record Target(long round, int parties, Merge merge, Layout layout, boolean waits) {}
+
+    private Contributions(Target target, int[] contributors, Total total) {
+        this.target = target;
+        this.contributors = contributors;
+        this.total = total;
+        members = contributors.length / 2;
+    }
+
+    static Contributions readOne(Arguments arguments, boolean waits) {
+        int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
+        int party = (int) arguments.integer("PARTY", 0, parties - 1);
+        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
+        Merge merge = arguments.merge();
+        ByteReader vector = arguments.at("VECTOR");
+        int start = vector.position();
+        Operand operand = Operand.read(vector);
+        int fingerprint = Contribution.fingerprintOf(vector, start);
+        arguments.end();
+        arguments.checkFits(merge, operand.layout());
+        Target target = new Target(round, parties, merge, operand.layout(), waits);
+        return new Contributions(target, new int[] {party, fingerprint}, new Total(merge, operand));
+    }
+
+    /** Reads what {@link #writeTo} wrote. */
+    static Contributions readCombined(ByteReader in, boolean beforeVersion3) {
+        Merge merge = Merge.read(in);
+        long round = in.varint();
+        int parties = in.upTo(Roster.MAX_PARTIES);
+        boolean waits = in.bool();
+        int[] contributors = new int[2 * in.count()];
+        for (int at = 0; at < contributors.length; at += 2) {
+            contributors[at] = in.upTo(parties - 1);
+            contributors[at + 1] = beforeVersion3 ? NO_FINGERPRINT : in.i32();
+        }
+        if (round < 0 || contributors.length == 0) {
+            throw new MalformedException("combined contributions need a round and a party");
+        }
+        Total total = Total.read(merge, in);
+        return new Contributions(new Target(round, parties, merge, total.layout(), waits), contributors, total);
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+        target.merge
+                .writeTo(out)
+                .varint(target.round)
+                .varint(target.parties)
+                .bool(target.waits)
+                .varint(members);
+        for (int member = 0; member < members; member++) {
+            out.varint(party(member)).i32(fingerprint(member));
+        }
+        total.writeTo(out);
+    }
+
+    @Override
+    public Target target() {
+        return target;
+    }
+
+    Total total() {
+        return total;
+    }
+
+    static String nameOf(Merge merge) {
+        return switch (merge) {
+            case SUM -> "sum";
+            case MIN -> "min";
+            case MAX -> "max";
+        };
+    }
+
+    @Override
+    public long round() {
+        return target.round;
+    }
+
+    @Override
+    public Terms terms() {
+        return new Terms(target.parties, nameOf(target.merge), target.layout);
+    }
+
+    @Override
+    public boolean waits() {
+        return target.waits;
+    }
+
+    @Override
+    public int party(int member) {
+        return contributors[2 * member];
+    }
+
+    @Override
+    public int fingerprint(int member) {
+        return contributors[2 * member + 1];
+    }
+
+    @Override
+    public boolean absorb(Partial partial) {
+        if (!(partial instanceof Contributions other)
+                || !target.equals(other.target)
+                || !total.canAbsorb(other.total)) {
+            return false;
+        }
+        total.absorb(other.total);
+        if (2 * (members + other.members) > contributors.length) {
+            contributors = Arrays.copyOf(contributors, 4 * (members + other.members));
+        }
+        System.arraycopy(other.contributors, 0, contributors, 2 * members, 2 * other.members);
+        members += other.members;
+        return true;
+    }
+
+    @Override
+    public void retain() {
+        total.retain();
+    }
+
+    @Override
+    public int members() {
+        return members;
+    }
+
+    @Override
+    public long bytes() {
+        return 128 + (long) Integer.BYTES * contributors.length + total.bytes();
+    }
+}

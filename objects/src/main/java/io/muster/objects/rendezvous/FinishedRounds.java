@@ -1,0 +1,125 @@
+package io.muster.objects.rendezvous;
+
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.rendezvous.Contribution.Terms;
+import io.muster.objects.values.Footprint;
+import io.muster.objects.vectors.Merge;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The results that an allreduce keeps for slow parties and reruns: the latest, or all from a round that a caller set. */
+final class FinishedRounds {
+    /** A party that waits in every round may still need the total before the latest. */
+    private static final int LEAST_KEPT = 2;
+
+    private static final int MOST_KEPT = 64;
+    private static final long MOST_KEPT_BYTES = 64 << 20;
+    private static final long NOT_SET = -1;
+
+    /** A round that has ended. Its terms have no layout, which the fingerprints cover. */
+    static final class Round {
+        final long number;
+        final Terms terms;
+        final byte[] result;
+        final int[] fingerprints;
+
+        Round(long number, int parties, String operation, byte[] result, int[] fingerprints) {
+            this.number = number;
+            this.result = result;
+            this.fingerprints = fingerprints;
+            terms = new Terms(parties, operation, null);
+        }
+
+        private long dataBytes() {
+            return result.length + (long) Integer.BYTES * fingerprints.length;
+        }
+
+        private long heapBytes() {
+            return 160 + Footprint.ofArray(result.length) + Footprint.ofArray(4L * fingerprints.length);
+        }
+    }
+
+    private final TreeMap<Long, Round> rounds = new TreeMap<>();
+
+    /** A round below this that is not open is over, or a late party would begin it again. */
+    private long forgottenBelow;
+
+    private long keptFrom = NOT_SET;
+    private long dataBytes;
+    private long heapBytes;
+
+    @Nullable
+    Round get(long number) {
+        return rounds.get(number);
+    }
+
+    long forgottenBelow() {
+        return forgottenBelow;
+    }
+
+    long next() {
+        return Math.max(forgottenBelow, rounds.isEmpty() ? 0 : rounds.lastKey() + 1);
+    }
+
+    long bytes() {
+        return heapBytes;
+    }
+
+    void add(Round round) {
+        rounds.put(round.number, round);
+        dataBytes += round.dataBytes();
+        heapBytes += round.heapBytes();
+    }
+
+    /** It only rises, so a rerun may repeat it. */
+    void keepFrom(long number) {
+        keptFrom = Math.max(keptFrom, number);
+        forgottenBelow = Math.max(forgottenBelow, keptFrom);
+    }
+
+    void forgetOldest() {
+        while (!rounds.isEmpty() && (keptFrom == NOT_SET ? areTooMany() : rounds.firstKey() < keptFrom)) {
+            Round oldest = rounds.pollFirstEntry().getValue();
+            dataBytes -= oldest.dataBytes();
+            heapBytes -= oldest.heapBytes();
+            forgottenBelow = Math.max(forgottenBelow, oldest.number + 1);
+        }
+    }
+
+    private boolean areTooMany() {
+        return rounds.size() > MOST_KEPT || (rounds.size() > LEAST_KEPT && dataBytes > MOST_KEPT_BYTES);
+    }
+
+    /** The allreduce's own record holds {@link #forgottenBelow}. */
+    void save(RecordRuns records) {
+        List<Round> kept = List.copyOf(rounds.values());
+        records.add(RoundsSnapshot.FINISHED, kept.size(), (out, i) -> write(kept.get(i), out));
+        if (keptFrom != NOT_SET) {
+            records.add(RoundsSnapshot.KEPT_FROM, new long[] {keptFrom});
+        }
+    }
+
+    private static void write(Round round, ByteWriter out) {
+        out.varint(round.number).varint(round.terms.parties()).text(round.terms.operation());
+        RoundsSnapshot.writeInts(out.blob(round.result), round.fingerprints);
+    }
+
+    void restoreForgottenBelow(long number) {
+        forgottenBelow = number;
+    }
+
+    void restore(int tag, ByteReader in) {
+        long number = in.varint();
+        switch (tag) {
+            case RoundsSnapshot.KEPT_FROM -> keptFrom = number;
+            case RoundsSnapshot.FINISHED ->
+                add(new Round(number, in.natural(), in.text(), in.blob(), RoundsSnapshot.readInts(in)));
+            case RoundsSnapshot.FINISHED_IN_FORMAT_2 ->
+                add(new Round(number, in.natural(), Contributions.nameOf(Merge.read(in)), in.blob(), new int[0]));
+            default -> throw RecordRuns.unknown(tag);
+        }
+    }
+}

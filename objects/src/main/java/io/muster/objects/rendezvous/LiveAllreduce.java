@@ -1,0 +1,371 @@
+package io.muster.objects.rendezvous;
+
+import static io.muster.objects.core.ObjectType.Effect.GROWS;
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.rendezvous.Contribution.Terms;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A barrier that carries data: each party contributes to a numbered round, and the round's result exists once all have.
+ * That is the merge of their vectors, the list of their values, or one party's value. Rounds are independent.
+ *
+ * <p>A party counts once. A repeat that differs from its first contribution is refused, and a first contribution that
+ * does not fit the round fails the round, since the others would otherwise wait for ever.
+ */
+public final class LiveAllreduce implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "allreduce",
+            LiveAllreduce::new,
+            Map.of(
+                    "reduce",
+                    GROWS,
+                    "contribute",
+                    GROWS,
+                    "allgather",
+                    GROWS,
+                    "broadcast",
+                    GROWS,
+                    "total",
+                    UPDATES,
+                    "keep-from",
+                    SHRINKS,
+                    "status",
+                    READS,
+                    "abort",
+                    UPDATES),
+            Contributions.COMBINER);
+
+    private static final int MAX_OPEN_ROUNDS = 1024;
+    private static final int MAX_LISTED = 8_000;
+
+    private final TreeMap<Long, OpenRound> open = new TreeMap<>();
+    private final FinishedRounds finished = new FinishedRounds();
+    private final RoundWaiters waiters = new RoundWaiters();
+    private long openBytes;
+    private @Nullable String abortMessage;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "reduce" -> contribute(Contributions.readOne(arguments, true), call);
+            case "contribute" -> contribute(Contributions.readOne(arguments, false), call);
+            case Combiner.METHOD ->
+                contribute(Contributions.readCombined(call.arguments(), call.isBeforeVersion3()), call);
+            case "allgather" -> contribute(PartyValue.read(arguments, false), call);
+            case "broadcast" -> contribute(PartyValue.read(arguments, true), call);
+            case "total" -> {
+                long round = readRound(arguments);
+                requireTotalToCome(round);
+                answerWithTotal(round, 1, call);
+            }
+            case "keep-from" -> {
+                finished.keepFrom(readRound(arguments));
+                forgetOldest(call);
+                call.complete(CommonResults.NULL);
+            }
+            case "status" -> {
+                arguments.end();
+                call.complete(Values.result(status()));
+            }
+            case "abort" -> call.complete(abort(arguments, call));
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private static long readRound(Arguments arguments) {
+        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
+        arguments.end();
+        return round;
+    }
+
+    private void contribute(Contribution given, Invocation call) {
+        long number = given.round();
+        OpenRound round = open.get(number);
+        FinishedRounds.Round ended = finished.get(number);
+        if (ended != null && Status.of(ended.result[0]) == Status.ABORTED) {
+            call.complete(ended.result);
+            return;
+        }
+        boolean areNew = areNew(given, round);
+        if (round != null && areNew && !given.terms().equals(round.terms) && mayFailRound(call)) {
+            call.complete(fail(round, given, call));
+            return;
+        }
+        if (round != null) {
+            requireAlike(given, round.terms, areNew, round.fingerprints());
+        } else if (ended != null) {
+            requireAlike(given, ended.terms, false, ended.fingerprints);
+        }
+        if (given.waits()) {
+            requireTotalToCome(number);
+        } else if (!isOver(number)) {
+            requireNotAborted();
+        }
+        byte[] result = null;
+        if (areNew) {
+            result = count(given, round, call);
+        } else if (given.members() > 1) {
+            throw new Refusal(Status.FAILED, "some of these parties have counted in round " + number);
+        }
+        if (!given.waits()) {
+            call.complete(CommonResults.NULL);
+        } else if (result != null) {
+            call.complete(result);
+        } else {
+            answerWithTotal(number, given.members(), call);
+        }
+    }
+
+    /** A combined call that fails must change nothing. Its members then come one by one, unless they are tasks' writes. */
+    private static boolean mayFailRound(Invocation call) {
+        return (!call.method().equals(Combiner.METHOD) || call.isStaged()) && !call.isBeforeVersion3();
+    }
+
+    private byte[] fail(OpenRound round, Contribution given, Context context) {
+        byte[] failure = Status.ABORTED.result("round " + round.number + " failed: party " + given.party(0)
+                + " came for " + given.terms() + ", but party " + round.firstParty() + " for " + round.terms);
+        openBytes -= round.bytes();
+        finish(round, failure, context);
+        return failure;
+    }
+
+    private static void requireAlike(Contribution given, Terms terms, boolean areNew, int[] fingerprints) {
+        Terms offered = given.terms();
+        int party = given.party(0);
+        if (offered.parties() != terms.parties() || !offered.operation().equals(terms.operation())) {
+            throw new Refusal(
+                    Status.FAILED, "round " + given.round() + " is " + describe(terms) + ", not " + describe(offered));
+        } else if (areNew && !Objects.equals(offered.layout(), terms.layout())) {
+            throw new Refusal(
+                    Status.BAD_ARGUMENT,
+                    "cannot add " + offered.layout() + " to round " + given.round() + ", which holds "
+                            + terms.layout());
+        }
+        int first = fingerprints.length == 0 ? Contribution.NO_FINGERPRINT : fingerprints[party];
+        if (first != Contribution.NO_FINGERPRINT && first != given.fingerprint(0)) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "party " + party + " has already given round " + given.round() + " something else: use another"
+                            + " round or a fresh namespace, or call total to accept the result of the first");
+        }
+    }
+
+    private static String describe(Terms terms) {
+        return new Terms(terms.parties(), terms.operation(), null).toString();
+    }
+
+    private boolean isOver(long number) {
+        return finished.get(number) != null || (number < finished.forgottenBelow() && !open.containsKey(number));
+    }
+
+    private boolean areNew(Contribution given, @Nullable OpenRound round) {
+        if (round == null && isOver(given.round())) {
+            return false;
+        }
+        BitSet seen = new BitSet();
+        for (int member = 0; member < given.members(); member++) {
+            int party = given.party(member);
+            if (seen.get(party) || (round != null && round.has(party))) {
+                return false;
+            }
+            seen.set(party, given.members() > 1);
+        }
+        return true;
+    }
+
+    /** Returns the round's result if these were its last parties. */
+    private byte @Nullable [] count(Contribution given, @Nullable OpenRound before, Invocation call) {
+        if (before == null && open.size() == MAX_OPEN_ROUNDS) {
+            throw new Refusal(
+                    Status.TOO_LARGE,
+                    MAX_OPEN_ROUNDS + " rounds are unfinished, the first of them round " + open.firstKey());
+        }
+        OpenRound round = before == null ? OpenRound.of(given, call) : before;
+        long bytesBefore = before == null ? 0 : before.bytes();
+        if (before != null) {
+            before.add(given, call);
+        }
+        openBytes -= bytesBefore;
+        if (round.count() < round.terms.parties()) {
+            open.put(round.number, round);
+            openBytes += round.bytes();
+            return null;
+        }
+        byte[] result = round.result();
+        finish(round, result, call);
+        return result;
+    }
+
+    private void finish(OpenRound round, byte[] result, Context context) {
+        open.remove(round.number);
+        finished.add(new FinishedRounds.Round(
+                round.number, round.terms.parties(), round.terms.operation(), result, round.fingerprints()));
+        context.roundEnded();
+        waiters.release(round.number, result, context);
+        forgetOldest(context);
+    }
+
+    private void forgetOldest(Context context) {
+        finished.forgetOldest();
+        for (long skipped : waiters.roundsBelow(finished.forgottenBelow())) {
+            if (isOver(skipped)) {
+                waiters.release(skipped, tooOld(skipped).result(), context);
+            }
+        }
+    }
+
+    private void requireTotalToCome(long round) {
+        if (finished.get(round) != null) {
+            return;
+        }
+        if (isOver(round)) {
+            throw tooOld(round);
+        }
+        requireNotAborted();
+        waiters.requireRoomFor(round);
+    }
+
+    private Refusal tooOld(long round) {
+        return new Refusal(
+                Status.FAILED,
+                "round " + round + " is too old: totals below round " + finished.forgottenBelow() + " are not kept");
+    }
+
+    private void requireNotAborted() {
+        if (abortMessage != null) {
+            throw new Refusal(Status.ABORTED, abortMessage);
+        }
+    }
+
+    /** The members of a combined call wait under consecutive numbers. */
+    private void answerWithTotal(long round, int members, Invocation call) {
+        FinishedRounds.Round ended = finished.get(round);
+        if (ended != null) {
+            call.complete(ended.result);
+            return;
+        }
+        long first = call.park();
+        for (int member = 0; member < members; member++) {
+            waiters.add(round, first + member);
+        }
+    }
+
+    private int abort(Arguments arguments, Context context) {
+        String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
+        arguments.end();
+        if (abortMessage == null) {
+            abortMessage = "the allreduce was aborted" + reason;
+        }
+        openBytes = 0;
+        open.clear();
+        int woken = waiters.size();
+        waiters.releaseAll(Status.ABORTED.result(abortMessage), context);
+        return woken;
+    }
+
+    /** Of the first unfinished round. */
+    private Map<String, Object> status() {
+        if (open.isEmpty()) {
+            return Map.of("round", finished.next(), "parties", 0, "waiting", 0, "missing", List.of());
+        }
+        OpenRound round = open.firstEntry().getValue();
+        List<Integer> missing = round.missing().limit(MAX_LISTED).boxed().toList();
+        return Map.of(
+                "round", round.number, "parties", round.terms.parties(), "waiting", round.count(), "missing", missing);
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        waiters.remove(waiter);
+        return true;
+    }
+
+    @Override
+    public Saved save() {
+        RoundsSnapshot snapshot = new RoundsSnapshot();
+        ByteWriter progress = new ByteWriter().varint(finished.forgottenBelow());
+        snapshot.records().add(RoundsSnapshot.PROGRESS, progress.text(abortMessage == null ? "" : abortMessage));
+        finished.save(snapshot.records());
+        waiters.save(snapshot.records(), RoundsSnapshot.WAITER);
+        for (OpenRound round : open.values()) {
+            round.save(snapshot);
+            snapshot.addInts(
+                    RoundsSnapshot.FINGERPRINTS,
+                    round.number,
+                    round.fingerprints().clone());
+        }
+        return snapshot;
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        if (part.peek() == RoundsSnapshot.PIECE) {
+            restoreOpen(part.u8(), part);
+            return;
+        }
+        RecordRuns.read(part, tag -> {
+            switch (tag) {
+                case RoundsSnapshot.PROGRESS -> {
+                    finished.restoreForgottenBelow(part.varint());
+                    String aborted = part.text();
+                    abortMessage = aborted.isEmpty() ? null : aborted;
+                }
+                case RoundsSnapshot.WAITER -> waiters.restore(part);
+                case RoundsSnapshot.GATHER, RoundsSnapshot.VALUE, RoundsSnapshot.CARRIES, RoundsSnapshot.FINGERPRINTS ->
+                    restoreOpen(tag, part);
+                default -> finished.restore(tag, part);
+            }
+        });
+    }
+
+    private void restoreOpen(int tag, ByteReader in) {
+        long number = in.varint();
+        OpenRound round = open.get(number);
+        if (round == null) {
+            round = tag == RoundsSnapshot.GATHER ? OpenGather.read(number, in) : OpenSum.readFirstPiece(number, in);
+            open.put(number, round);
+        } else {
+            openBytes -= round.bytes();
+            switch (tag) {
+                case RoundsSnapshot.PIECE -> ((OpenSum) round).readLaterPiece(in);
+                case RoundsSnapshot.CARRIES -> ((OpenSum) round).restoreCarries(RoundsSnapshot.readInts(in));
+                case RoundsSnapshot.VALUE -> ((OpenGather) round).readValue(in);
+                default -> round.restoreFingerprints(RoundsSnapshot.readInts(in));
+            }
+        }
+        openBytes += round.bytes();
+    }
+
+    @Override
+    public long bytes() {
+        return 200 + openBytes + finished.bytes() + waiters.bytes();
+    }
+}

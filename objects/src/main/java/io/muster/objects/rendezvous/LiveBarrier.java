@@ -1,0 +1,272 @@
+package io.muster.objects.rendezvous;
+
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.Roster;
+import io.muster.objects.core.Waiters;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.Map;
+
+/**
+ * A cyclic barrier, whose parties and their number may change from round to round. An anonymous {@code await} is its
+ * parked call. Any other arrival outlives its call, so that a named party can die and arrive again without counting
+ * twice.
+ */
+public final class LiveBarrier implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "barrier",
+            LiveBarrier::new,
+            Map.of("await", UPDATES, "arrive", UPDATES, "await-round", UPDATES, "status", READS, "abort", UPDATES));
+
+    /** Two lists of this many of the longest names fit in a result. */
+    private static final int MAX_LISTED = 8_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final int PROGRESS = 1;
+    private static final int PARTY = 2;
+    private static final int ANONYMOUS_WAITER = 3;
+    private static final int VERSION_1_NAMED_WAITER = 4;
+    private static final int WAITER = 5;
+    private static final int LAST_ROUND = 6;
+    private static final int FORGOTTEN = 7;
+    private static final int GONE_ON = 8;
+    private static final int INCARNATION = 9;
+
+    private final Waiters anonymous = new Waiters();
+
+    /** The calls that are not themselves arrivals. */
+    private final RoundWaiters waiters = new RoundWaiters();
+
+    private final Attendance named = new Attendance();
+
+    /** This round's anonymous arrivals that did not wait. */
+    private int goneOn;
+
+    /** Differs from that of every earlier barrier with this name, whose rounds had the same numbers. */
+    private long incarnation;
+
+    private int parties;
+    private long round;
+    private long abortedRound = NEVER;
+    private String abortMessage = "";
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "await" -> arrive(arguments, call, true);
+            case "arrive" -> arrive(arguments, call, false);
+            case "await-round" -> awaitRound(arguments, call);
+            case "status" -> {
+                arguments.end();
+                call.complete(withIncarnation(status()));
+            }
+            case "abort" -> call.complete(abort(arguments, call));
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private int arrivals() {
+        return named.arrivals() + anonymous.size() + goneOn;
+    }
+
+    private void arrive(Arguments arguments, Invocation call, boolean waits) {
+        int count = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
+        Object party = arguments.hasMore() ? arguments.party() : null;
+        long partysRound = party == null ? round : arguments.integer("ROUND", 0, NEVER - 1);
+        arguments.end();
+        requireCount(count, partysRound, call.isVersion1());
+        if (party instanceof Long number && number >= count) {
+            throw arguments.bad("PARTY must be below PARTIES, which is " + count + ", not " + number);
+        }
+        if (party != null && !admit(party, partysRound, count, call.isVersion1())) {
+            call.complete(partysRound);
+            return;
+        }
+        parties = count;
+        if (arrivals() + (party == null ? 1 : 0) >= parties) {
+            call.complete(open(call));
+        } else if (!waits) {
+            goneOn += party == null ? 1 : 0;
+            call.complete(round);
+        } else if (party == null) {
+            anonymous.add(call.park());
+        } else {
+            waiters.add(round, call.park());
+        }
+    }
+
+    /** A round's first arrival fixes its count. Under version 1, the barrier's first fixed it for good. */
+    private void requireCount(int count, long partysRound, boolean version1) {
+        if (count != parties && (version1 ? parties != 0 : partysRound == round && arrivals() > 0)) {
+            String which = version1 ? "the barrier" : "round " + round + " of the barrier";
+            throw new Refusal(Status.FAILED, which + " has " + parties + " parties, not " + count);
+        }
+    }
+
+    /** Marks a named party as arrived, or returns false if its round has already opened. */
+    private boolean admit(Object party, long partysRound, int count, boolean version1) {
+        requireNotAborted(partysRound);
+        if (partysRound > round) {
+            throw new Refusal(Status.FAILED, "the barrier is in round " + round + ", not yet in " + partysRound);
+        }
+        if (version1 && !named.knows(party) && named.known() == count) {
+            throw new Refusal(Status.FAILED, "'" + party + "' is not one of the barrier's " + count + " parties");
+        }
+        if (partysRound == round) {
+            named.arrive(party, version1 ? Attendance.EVERY_ROUND : round);
+        } else if (named.missed(party, partysRound)) {
+            throw new Refusal(Status.FAILED, "round " + partysRound + " opened without '" + party + "'");
+        }
+        return partysRound == round;
+    }
+
+    private void awaitRound(Arguments arguments, Invocation call) {
+        long wanted = arguments.integer("ROUND", 0, NEVER - 1);
+        arguments.end();
+        requireNotAborted(wanted);
+        if (wanted < round) {
+            call.complete(wanted);
+        } else {
+            waiters.requireRoomFor(wanted);
+            waiters.add(wanted, call.park());
+        }
+    }
+
+    private void requireNotAborted(long wantedRound) {
+        if (wantedRound >= abortedRound) {
+            throw new Refusal(Status.ABORTED, abortMessage);
+        }
+    }
+
+    private byte[] open(Context context) {
+        context.roundEnded();
+        byte[] release = withIncarnation(round);
+        if (waiters.hasOthersThan(round)) {
+            anonymous.wakeEach(release, context);
+        }
+        waiters.release(round, release, context);
+        forgetArrivals();
+        round++;
+        return release;
+    }
+
+    /** Lets a client that kept a release find out whether its barrier still stands. */
+    private byte[] withIncarnation(Object value) {
+        ByteWriter result = new ByteWriter().raw(Values.result(value));
+        if (incarnation > 0) {
+            Values.write(result, incarnation);
+        }
+        return result.toArray();
+    }
+
+    private int abort(Arguments arguments, Context context) {
+        String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
+        arguments.end();
+        String message = "the barrier was aborted in round " + round + reason;
+        if (abortedRound == NEVER) {
+            abortedRound = round;
+            abortMessage = message;
+        }
+        int woken = waiters.size() + anonymous.size();
+        waiters.releaseAll(Status.ABORTED.result(message), context);
+        forgetArrivals();
+        return woken;
+    }
+
+    private void forgetArrivals() {
+        named.endRound(round, parties);
+        anonymous.clear();
+        goneOn = 0;
+    }
+
+    private Map<String, Object> status() {
+        return Map.of(
+                "round",
+                round,
+                "parties",
+                parties,
+                "waiting",
+                arrivals(),
+                "arrived",
+                named.arrived().limit(MAX_LISTED).toList(),
+                "missing",
+                named.missing(round, parties).limit(MAX_LISTED).toList());
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        if (!anonymous.remove(waiter)) {
+            waiters.remove(waiter);
+        }
+        return true;
+    }
+
+    @Override
+    public long highestNumber() {
+        return incarnation + 1;
+    }
+
+    @Override
+    public void startAbove(long number) {
+        incarnation = number;
+    }
+
+    @Override
+    public Saved save() {
+        ByteWriter progress = new ByteWriter().varint(parties).varint(round);
+        named.writeArrivals(progress.varint(abortedRound).text(abortMessage));
+        RecordRuns records = new RecordRuns().add(PROGRESS, progress).add(GONE_ON, new long[] {goneOn});
+        named.save(records, PARTY, LAST_ROUND, FORGOTTEN).add(ANONYMOUS_WAITER, anonymous.toArray());
+        if (incarnation > 0) {
+            records.add(INCARNATION, new long[] {incarnation});
+        }
+        return waiters.save(records, WAITER);
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        RecordRuns.read(part, tag -> {
+            switch (tag) {
+                case PROGRESS -> {
+                    parties = part.upTo(Roster.MAX_PARTIES);
+                    round = part.varint();
+                    abortedRound = part.varint();
+                    abortMessage = part.text();
+                    named.restoreArrivals(part);
+                }
+                case GONE_ON -> goneOn = part.upTo(Roster.MAX_PARTIES);
+                case INCARNATION -> incarnation = part.varint();
+                case PARTY -> named.restoreParty(part);
+                case LAST_ROUND -> named.restoreLastRound(part);
+                case FORGOTTEN -> named.restoreForgotten(part);
+                case ANONYMOUS_WAITER -> anonymous.add(part.varint());
+                case VERSION_1_NAMED_WAITER -> waiters.add(round, part.varint());
+                case WAITER -> waiters.restore(part);
+                default -> throw RecordRuns.unknown(tag);
+            }
+        });
+    }
+
+    @Override
+    public long bytes() {
+        return 104 + abortMessage.length() + named.bytes() + anonymous.bytes() + waiters.bytes();
+    }
+}

@@ -1,0 +1,143 @@
+package io.muster.objects.rendezvous;
+
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.Roster;
+import io.muster.objects.core.Waiters;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import java.util.Map;
+
+/** Opens for good once its count has been set and has reached 0. */
+public final class LiveLatch implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "latch", LiveLatch::new, Map.of("init", UPDATES, "count-down", UPDATES, "count", READS, "await", UPDATES));
+
+    private static final long UNSET = -1;
+    private static final int COUNTS = 1;
+    private static final int PARTY = 2;
+    private static final int WAITER = 3;
+
+    private final Waiters waiters = new Waiters();
+    private Roster counted = new Roster();
+    private long initial = UNSET;
+    private long left = UNSET;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "init" -> call.complete(CommonResults.of(init(arguments, call)));
+            case "count-down" -> call.complete(countDown(arguments, call));
+            case "count" -> {
+                arguments.end();
+                requireCount();
+                call.complete(left);
+            }
+            case "await" -> {
+                arguments.end();
+                if (left == 0) {
+                    call.complete(CommonResults.NULL);
+                } else {
+                    waiters.add(call.park());
+                }
+            }
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private boolean init(Arguments arguments, Context context) {
+        long count = arguments.integer("COUNT", 0, Long.MAX_VALUE);
+        arguments.end();
+        if (initial == count) {
+            return false;
+        }
+        if (initial != UNSET) {
+            throw new Refusal(Status.FAILED, "the latch's count was already set to " + initial + ", not " + count);
+        }
+        initial = count;
+        setLeft(count, context);
+        return true;
+    }
+
+    private long countDown(Arguments arguments, Context context) {
+        Object party = arguments.hasMore() ? arguments.party() : null;
+        arguments.end();
+        requireCount();
+        if (left == 0 || (party != null && counted.placeOf(party) >= 0)) {
+            return left;
+        }
+        if (party != null) {
+            if (counted.size() == Roster.MAX_PARTIES) {
+                throw new Refusal(Status.TOO_LARGE, "a latch has at most " + Roster.MAX_PARTIES + " named parties");
+            }
+            counted.add(party);
+        }
+        setLeft(left - 1, context);
+        return left;
+    }
+
+    private void requireCount() {
+        if (left == UNSET) {
+            throw new Refusal(Status.FAILED, "the latch has no count yet: call init first");
+        }
+    }
+
+    private void setLeft(long count, Context context) {
+        left = count;
+        if (left == 0) {
+            counted = new Roster();
+            waiters.clear();
+            context.wakeAll(CommonResults.NULL);
+        }
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        waiters.remove(waiter);
+        return true;
+    }
+
+    @Override
+    public Saved save() {
+        RecordRuns records =
+                new RecordRuns().add(COUNTS, new ByteWriter().signed(initial).signed(left));
+        return counted.save(records, PARTY).add(WAITER, waiters.toArray());
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        RecordRuns.read(part, tag -> {
+            switch (tag) {
+                case COUNTS -> {
+                    initial = part.signed();
+                    left = part.signed();
+                }
+                case PARTY -> counted.restore(part);
+                case WAITER -> waiters.add(part.varint());
+                default -> throw RecordRuns.unknown(tag);
+            }
+        });
+    }
+
+    @Override
+    public long bytes() {
+        return 40 + counted.bytes() + waiters.bytes();
+    }
+}

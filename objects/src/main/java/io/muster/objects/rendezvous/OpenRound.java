@@ -1,0 +1,113 @@
+package io.muster.objects.rendezvous;
+
+import io.muster.objects.core.Invocation;
+import io.muster.objects.rendezvous.Contribution.Terms;
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/** A round of an allreduce to which some parties have contributed. Its subclasses collect what they brought. */
+abstract sealed class OpenRound permits OpenSum, OpenGather {
+    final long number;
+    final Terms terms;
+    private final BitSet counted;
+    private int count;
+
+    /** By party. It is empty in a round that only log entries before version 3 have reached. */
+    private int[] fingerprints = {};
+
+    OpenRound(long number, Terms terms, BitSet counted) {
+        this.number = number;
+        this.terms = terms;
+        this.counted = counted;
+        count = counted.cardinality();
+    }
+
+    /** Begins a round, or refuses. */
+    static OpenRound of(Contribution first, Invocation call) {
+        reserveFingerprints(first.terms(), call);
+        OpenRound round = first instanceof PartyValue value
+                ? OpenGather.of(value, call)
+                : OpenSum.of((Contributions) first, call);
+        round.count(first, call);
+        return round;
+    }
+
+    /** Adds parties that have not counted and have the round's terms, or refuses them all. */
+    final void add(Contribution more, Invocation call) {
+        if (fingerprints.length == 0) {
+            reserveFingerprints(terms, call);
+        }
+        collect(more, call);
+        count(more, call);
+    }
+
+    /** Takes in what they brought, or refuses and changes nothing. */
+    abstract void collect(Contribution more, Invocation call);
+
+    /** Once all have counted: what they get, which is an error if it does not fit. */
+    abstract byte[] result();
+
+    abstract long collectedBytes();
+
+    /** Adds the round as it is now. */
+    abstract void save(RoundsSnapshot snapshot);
+
+    private static void reserveFingerprints(Terms terms, Invocation call) {
+        if (!call.isBeforeVersion3()) {
+            call.reserve((long) Integer.BYTES * terms.parties());
+        }
+    }
+
+    private void count(Contribution given, Invocation call) {
+        if (fingerprints.length == 0 && !call.isBeforeVersion3()) {
+            fingerprints = new int[terms.parties()];
+        }
+        for (int member = 0; member < given.members(); member++) {
+            counted.set(given.party(member));
+            if (fingerprints.length > 0) {
+                fingerprints[given.party(member)] = given.fingerprint(member);
+            }
+        }
+        count += given.members();
+    }
+
+    final boolean has(int party) {
+        return counted.get(party);
+    }
+
+    final int firstParty() {
+        return counted.nextSetBit(0);
+    }
+
+    final int count() {
+        return count;
+    }
+
+    /** Changes as parties count. */
+    final int[] fingerprints() {
+        return fingerprints;
+    }
+
+    final IntStream missing() {
+        return IntStream.range(0, terms.parties()).filter(party -> !has(party));
+    }
+
+    final long bytes() {
+        return 160 + terms.parties() / 4 + Footprint.ofArray(4L * fingerprints.length) + collectedBytes();
+    }
+
+    final ByteWriter writeParties(ByteWriter out) {
+        return out.blob(counted.toByteArray());
+    }
+
+    static BitSet readParties(ByteReader in) {
+        return BitSet.valueOf(in.blob());
+    }
+
+    final void restoreFingerprints(int[] restored) {
+        fingerprints = restored;
+    }
+}

@@ -1,0 +1,123 @@
+package io.muster.objects.simple;
+
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.Map;
+
+/** A long that starts at 0 and never wraps round. */
+public final class LiveCounter implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "counter",
+            LiveCounter::new,
+            Map.of(
+                    "get",
+                    READS,
+                    "set",
+                    UPDATES,
+                    "add",
+                    UPDATES,
+                    "get-and-add",
+                    UPDATES,
+                    "compare-and-set",
+                    UPDATES,
+                    "claim",
+                    UPDATES));
+
+    private long value;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        long old = value;
+        switch (call.method()) {
+            case "add" -> call.complete(add(arguments));
+            case "get-and-add" -> {
+                add(arguments);
+                call.complete(old);
+            }
+            case "get" -> {
+                arguments.end();
+                call.complete(value);
+            }
+            case "set" -> {
+                long wanted = arguments.integer("VALUE");
+                arguments.end();
+                value = wanted;
+                call.complete(old);
+            }
+            case "compare-and-set" -> {
+                long expected = arguments.integer("EXPECTED");
+                long wanted = arguments.integer("VALUE");
+                arguments.end();
+                value = old == expected ? wanted : old;
+                call.complete(CommonResults.of(old == expected));
+            }
+            case "claim" -> call.complete(Values.result(new long[] {old, claim(arguments)}));
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private long add(Arguments arguments) {
+        long amount = arguments.integer("N");
+        arguments.end();
+        try {
+            value = Math.addExact(value, amount);
+        } catch (ArithmeticException e) {
+            throw new Refusal(Status.OVERFLOW, value + " + " + amount + " does not fit 64 bits");
+        }
+        return value;
+    }
+
+    private long claim(Arguments arguments) {
+        long wanted = arguments.integer("N", 1, Long.MAX_VALUE);
+        long limit = arguments.integer("LIMIT");
+        arguments.end();
+        if (value >= limit) {
+            return 0;
+        }
+        long left = limit - value; // Unsigned: from a negative value it can pass Long.MAX_VALUE.
+        long count = Long.compareUnsigned(left, wanted) < 0 ? left : wanted;
+        value += count;
+        return count;
+    }
+
+    @Override
+    public long touch(int depth) {
+        return value;
+    }
+
+    @Override
+    public Saved save() {
+        long saved = value;
+        return out -> {
+            out.signed(saved);
+            return false;
+        };
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        value = part.signed();
+    }
+
+    @Override
+    public long bytes() {
+        return 24;
+    }
+}

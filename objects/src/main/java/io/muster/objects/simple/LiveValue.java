@@ -1,0 +1,143 @@
+package io.muster.objects.simple;
+
+import static io.muster.objects.core.ObjectType.Effect.GROWS;
+import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.UPDATES;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.RecordRuns;
+import io.muster.objects.core.Waiters;
+import io.muster.objects.values.ChunkedResult;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.vectors.StoredValues;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Values;
+import java.util.Arrays;
+import java.util.Map;
+
+/** One value, which callers can wait for. Null stands for none. */
+public final class LiveValue implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType(
+            "value", LiveValue::new, Map.of("get", READS, "set", GROWS, "compare-and-set", GROWS, "await", UPDATES));
+
+    private static final int VALUE = 1;
+    private static final int WAITER = 2;
+    private static final int PIECE = 3;
+
+    private final Waiters waiters = new Waiters();
+    private Object stored = CommonResults.NULL;
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        Arguments arguments = new Arguments(call);
+        switch (call.method()) {
+            case "get" -> {
+                arguments.end();
+                call.complete(result());
+            }
+            case "set" -> {
+                byte[] value = arguments.value("VALUE");
+                arguments.end();
+                set(value, call);
+                call.complete(CommonResults.NULL);
+            }
+            case "compare-and-set" -> {
+                boolean matches = Arrays.equals(arguments.value("EXPECTED"), result());
+                byte[] value = arguments.value("VALUE");
+                arguments.end();
+                if (matches) {
+                    set(value, call);
+                }
+                call.complete(CommonResults.of(matches));
+            }
+            case "await" -> {
+                arguments.end();
+                if (isSet()) {
+                    call.complete(result());
+                } else {
+                    waiters.add(call.park());
+                }
+            }
+            default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private boolean isSet() {
+        return StoredValues.tagOf(stored) != Values.NULL;
+    }
+
+    private byte[] result() {
+        return StoredValues.result(stored);
+    }
+
+    private void set(byte[] value, Invocation call) {
+        call.reserve(value.length - StoredValues.resultLength(stored));
+        stored = StoredValues.of(value);
+        if (isSet()) {
+            waiters.clear();
+            call.wakeAll(value);
+        }
+    }
+
+    @Override
+    public boolean withdraw(long waiter, Context context) {
+        waiters.remove(waiter);
+        return true;
+    }
+
+    @Override
+    public Saved save() {
+        Object saved = stored;
+        RecordRuns records = new RecordRuns();
+        if (saved instanceof ChunkedResult chunked && chunked.pieces() > 1) {
+            records.add(PIECE, chunked.pieces(), (out, index) -> {
+                int section = out.bool(index == 0).beginSection();
+                chunked.writeNumberedPiece(out, index);
+                out.endSection(section);
+            });
+        } else {
+            records.add(VALUE, 1, (out, index) -> out.blob(StoredValues.result(saved)));
+        }
+        return records.add(WAITER, waiters.toArray());
+    }
+
+    @Override
+    public void restore(ByteReader part) {
+        RecordRuns.read(part, tag -> {
+            switch (tag) {
+                case VALUE -> stored = StoredValues.of(part.blob());
+                case PIECE -> restorePiece(part);
+                case WAITER -> waiters.add(part.varint());
+                default -> throw RecordRuns.unknown(tag);
+            }
+        });
+    }
+
+    private void restorePiece(ByteReader part) {
+        boolean isFirst = part.bool();
+        int length = part.i32();
+        ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+        if (isFirst) {
+            stored = ChunkedResult.readFirstPiece(piece);
+        } else if (stored instanceof ChunkedResult chunked) {
+            stored = chunked.withPiece(piece);
+        } else {
+            throw RecordRuns.unknown(PIECE);
+        }
+    }
+
+    @Override
+    public long bytes() {
+        return 40 + StoredValues.heapBytes(stored) + waiters.bytes();
+    }
+}

@@ -1,0 +1,73 @@
+package io.muster.objects.values;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** UTF-8 text inside another array, ordered by its bytes. */
+public record Key(byte[] bytes, int from, int to) implements Comparable<Key> {
+    /** Reads text of at most {@link Limits#MAX_NAME_BYTES}. */
+    public static Key read(ByteReader in, String name) {
+        Key key = readAnyLength(in);
+        if (key.length() > Limits.MAX_NAME_BYTES) {
+            throw new Refusal(
+                    Status.TOO_LARGE,
+                    name + " has " + key.length() + " bytes, and the limit is " + Limits.MAX_NAME_BYTES);
+        }
+        return key;
+    }
+
+    public static Key readAnyLength(ByteReader in) {
+        int length = in.count();
+        int from = in.skip(length);
+        checkUtf8(in.array(), from, length);
+        return new Key(in.array(), from, from + length);
+    }
+
+    public int length() {
+        return to - from;
+    }
+
+    /** Whether the array holds nothing else, as after {@link #copy}. */
+    public boolean hasOwnBytes() {
+        return length() == bytes.length;
+    }
+
+    public Key copy() {
+        return new Key(Arrays.copyOfRange(bytes, from, to), 0, length());
+    }
+
+    public ByteWriter writeTo(ByteWriter out) {
+        return out.varint(length()).raw(bytes, from, length());
+    }
+
+    @Override
+    public int compareTo(Key other) {
+        return Arrays.compareUnsigned(bytes, from, to, other.bytes, other.from, other.to);
+    }
+
+    @Override
+    public String toString() {
+        return new String(bytes, from, length(), StandardCharsets.UTF_8);
+    }
+
+    private static void checkUtf8(byte[] bytes, int from, int length) {
+        int highBits = 0;
+        for (int i = 0; i < length; i++) {
+            highBits |= bytes[from + i];
+        }
+        if (highBits >= 0) {
+            return;
+        }
+        try {
+            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, length));
+        } catch (CharacterCodingException e) {
+            throw new Refusal(Status.BAD_ARGUMENT, "text must be valid UTF-8");
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.muster.objects.vectors;
+
+import io.muster.objects.values.ChunkedResult;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.ElementType;
+import io.muster.protocol.Layout;
+import io.muster.protocol.PackedLongs;
+import io.muster.protocol.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The forms that a stored value takes, which are bare arrays where a wrapper would cost a tenth of a small map:
+ *
+ * <ul>
+ *   <li>byte[] or {@link ChunkedResult}: any value, as the unchanging canonical result that {@code get} returns;
+ *   <li>{@link Count} or long[]: a long, or a short vector of them, that has been merged into;
+ *   <li>{@link ShortSum}: a floating sum of a few elements, with what its rounding would lose;
+ *   <li>{@link Accumulator}: a longer array that has been merged into.
+ * </ul>
+ *
+ * Replicas may hold a value of 64-bit elements in different forms, but nothing that a caller or another replica can
+ * see depends on that.
+ */
+public final class StoredValues {
+    public static final int LONGEST_SHORT_ARRAY = ShortValue.MAX_LENGTH;
+
+    private static final int LONGEST_WHOLE_RESULT = 2 * ChunkedResult.CHUNK_BYTES + 1024;
+    private static final int DOUBLE_RESULT_BYTES = 2 + Double.BYTES;
+
+    private StoredValues() {}
+
+    /** The form in which to keep a canonical result. */
+    public static Object of(byte[] result) {
+        return result.length > LONGEST_WHOLE_RESULT ? new ChunkedResult(result) : result;
+    }
+
+    /** The form in which to keep what was merged. */
+    public static Object of(Accumulator merged) {
+        if (merged.layout().length() > LONGEST_SHORT_ARRAY) {
+            return merged;
+        } else if (merged.layout().tag() == Values.LONGS) {
+            return merged.toLongs();
+        }
+        return merged.isPlain() ? merged.encodeResult() : ShortSum.of(merged);
+    }
+
+    /** A number or an array, ready for a merge: the value itself if it is an accumulator, and otherwise a copy. */
+    public static Accumulator toAccumulator(Object value) {
+        if (value instanceof Accumulator accumulator) {
+            return accumulator;
+        }
+        return value instanceof ShortSum sum
+                ? sum.toAccumulator()
+                : Accumulator.of(Operand.read(CommonResults.valueOf(result(value))));
+    }
+
+    /** The value as it is now, whatever is merged into it later. */
+    public static Object snapshot(Object value) {
+        if (value instanceof Accumulator accumulator) {
+            return accumulator.snapshot();
+        } else if (value instanceof Count count) {
+            return count.result();
+        }
+        return value instanceof long[] longs ? longs.clone() : value instanceof ShortSum sum ? sum.copy() : value;
+    }
+
+    /** The readers of a large value get the same array. */
+    public static byte[] result(@Nullable Object value) {
+        if (value == null) {
+            return CommonResults.NULL;
+        } else if (value instanceof byte[] result) {
+            return result;
+        } else if (value instanceof long[] longs) {
+            ByteWriter out = CommonResults.begin(2 * longs.length + 16);
+            write(longs, out);
+            return out.toArray();
+        } else if (value instanceof ChunkedResult chunked) {
+            return chunked.whole();
+        } else if (value instanceof Count count) {
+            return count.result();
+        }
+        return value instanceof Accumulator accumulator
+                ? accumulator.result()
+                : toAccumulator(value).encodeResult();
+    }
+
+    /** Writes the canonical encoding. */
+    public static void write(Object value, ByteWriter out) {
+        if (value instanceof long[] longs) {
+            PackedLongs.write(out.u8(Values.LONGS), longs);
+        } else if (value instanceof ChunkedResult chunked) {
+            chunked.copyValue(out);
+        } else if (value instanceof ShortSum sum) {
+            sum.writeRounded(out);
+        } else {
+            CommonResults.copyValue(result(value), out);
+        }
+    }
+
+    /** A sum of 64-bit elements that rounding leaves whole is saved as a result, since another replica may hold it so. */
+    public static Object toSave(Object value) {
+        return value instanceof Accumulator sum && sum.layout().type().width() == Long.BYTES && sum.isPlain()
+                ? of(sum.result())
+                : value;
+    }
+
+    /**
+     * Writes a piece of what {@link #toSave} gave, stopping soon after the writer has {@code full} bytes if it can.
+     *
+     * @param from 0 for the first piece, and then what the call before returned
+     * @return 0 after the last piece
+     */
+    public static int save(Object value, ByteWriter out, int from, int full) {
+        if (value instanceof Accumulator sum) {
+            return sum.writePiece(out, from, full);
+        } else if (value instanceof ChunkedResult chunked && chunked.pieces() > 1) {
+            return chunked.writePiece(out, from);
+        } else if (value instanceof ShortSum sum) {
+            sum.toAccumulator().writeTo(out);
+        } else {
+            write(value, out);
+        }
+        return 0;
+    }
+
+    /** Reads the first piece that {@link #save} wrote, which is all of the reader's bytes. */
+    public static Object restore(ByteReader piece) {
+        if (piece.peek() == Accumulator.TAG) {
+            return of(Accumulator.readFirstPiece(piece));
+        } else if (piece.peek() == ChunkedResult.TAG) {
+            return ChunkedResult.readFirstPiece(piece);
+        }
+        return of(CommonResults.begin(piece.remaining())
+                .raw(piece.array(), piece.position(), piece.remaining())
+                .array());
+    }
+
+    /** The tag of a value that has no layout. */
+    public static int tagOf(Object value) {
+        return head(value).peek();
+    }
+
+    /** Null unless it is a number, an array or a sparse vector. */
+    public static @Nullable Layout layoutOf(Object value) {
+        if (value instanceof Accumulator accumulator) {
+            return accumulator.layout();
+        } else if (value instanceof long[] longs) {
+            return Layout.of(ElementType.INT64, longs.length);
+        } else if (value instanceof ShortSum sum) {
+            return sum.layout();
+        }
+        ByteReader in = head(value);
+        int tag = in.u8();
+        return Layout.describes(tag) ? Layout.read(in, tag) : null;
+    }
+
+    /**
+     * What the value counts toward a map's limit: eight bytes an element for an array of 64-bit elements, however
+     * packed, or one that has been merged into. It is the same on every replica.
+     */
+    public static long weight(Object value) {
+        int length = wideLength(value);
+        return length < 0 ? resultLength(value) : (long) Long.BYTES * length;
+    }
+
+    /** No more than the size of its encoding. */
+    public static long leastEncodedBytes(Object value) {
+        int length = wideLength(value);
+        return length < 0 ? resultLength(value) - 1 : length;
+    }
+
+    public static long heapBytes(Object value) {
+        if (value instanceof byte[] result) {
+            return Footprint.ofArray(result.length);
+        } else if (value instanceof long[] longs) {
+            return Footprint.ofArray((long) Long.BYTES * longs.length);
+        } else if (value instanceof ShortSum sum) {
+            return sum.bytes();
+        } else if (value instanceof Count) {
+            return Count.HEAP_BYTES;
+        }
+        return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
+    }
+
+    /** The length of the result that holds a value, unless that is an array which has been merged into. */
+    public static int resultLength(Object value) {
+        if (value instanceof ShortSum) {
+            return DOUBLE_RESULT_BYTES;
+        } else if (value instanceof Count count) {
+            return count.resultLength();
+        }
+        return value instanceof byte[] result ? result.length : ((ChunkedResult) value).length();
+    }
+
+    /** The number of elements that weigh eight bytes each, or -1 for a value that weighs what its result does. */
+    private static int wideLength(Object value) {
+        if (value instanceof long[] longs) {
+            return longs.length;
+        } else if (value instanceof Accumulator accumulator) {
+            return accumulator.layout().length();
+        } else if (value instanceof ShortSum sum) {
+            return sum.layout().isScalar() ? -1 : sum.layout().length();
+        } else if (value instanceof Count) {
+            return -1;
+        }
+        ByteReader in = head(value);
+        int tag = in.u8();
+        if (!Layout.isDenseArray(tag)) {
+            return -1;
+        }
+        Layout layout = Layout.read(in, tag);
+        return layout.type().width() == Long.BYTES ? layout.length() : -1;
+    }
+
+    /** Reads an encoded value from its tag. */
+    private static ByteReader head(Object value) {
+        return value instanceof ChunkedResult chunked ? chunked.head() : CommonResults.valueOf(result(value));
+    }
+}

@@ -1,0 +1,174 @@
+package io.muster.placement.directory;
+
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.LocalNode;
+import io.muster.protocol.Operation;
+import io.muster.state.core.Slots;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Enforces quotas, at the directory's primary. It asks each group what the namespaces hold there, and tells it through
+ * its log which of them are over. Each answer also says what the group believes, so a late or lost order is put right at
+ * the next look. While no namespace has had a quota, nobody is asked.
+ */
+public final class NamespaceQuotas {
+    private static final Logger LOG = LoggerFactory.getLogger(NamespaceQuotas.class);
+
+    /** What a run writes in about this time is how far it can pass its quota. */
+    private static final long SHORTEST_PERIOD_MILLIS = 40;
+
+    private static final long LIFTED_PERIOD_MILLIS = 5000;
+    private static final int QUOTAS_PER_MILLI = 100;
+
+    private final LocalNode node;
+    private final RepeatedCall asking;
+    private final Map<Integer, Probe> probesByStart = new TreeMap<>();
+    private final Map<Long, Long> totals = new HashMap<>();
+    private Map<Long, Long> quotas = Map.of();
+    private Set<Long> over = Set.of();
+    private boolean changed;
+    private long periodMillis;
+    private long askedAtIndex = -1;
+
+    public NamespaceQuotas(LocalNode node) {
+        this.node = node;
+        asking = new RepeatedCall(node, SystemTypes.NAMESPACES);
+    }
+
+    public void tick(ClusterMap map, long appliedIndex) {
+        if (appliedIndex != askedAtIndex && asking.isFree()) {
+            asking.read(NamespaceDirectory.QUOTAS, List.of(), answer -> {
+                askedAtIndex = appliedIndex;
+                List<?> columns = (List<?>) Objects.requireNonNull(answer);
+                quotas = zip(columns.get(0), columns.get(1));
+                changed = true;
+            });
+        }
+        if (quotas.isEmpty()) {
+            return;
+        }
+        if (probesByStart.isEmpty()) {
+            map.dataGroups().forEach(group -> probesByStart.put(group.id(), new Probe(group.id())));
+        }
+        advance();
+    }
+
+    private void advance() {
+        if (changed) {
+            changed = false;
+            judge();
+            periodMillis = choosePeriod();
+        }
+        List.copyOf(probesByStart.values()).forEach(Probe::advance);
+    }
+
+    private void judge() {
+        // Until every group has answered, a total is too low to clear a namespace that an earlier primary found over.
+        Set<Long> presumed = probesByStart.values().stream().allMatch(probe -> probe.answered)
+                ? Set.of()
+                : probesByStart.values().stream()
+                        .flatMap(probe -> probe.believedOver.stream())
+                        .collect(Collectors.toSet());
+        Set<Long> nowOver = new TreeSet<>();
+        quotas.forEach((generation, quota) -> {
+            long total = totals.getOrDefault(generation, 0L);
+            if (quota != NamespaceDirectory.LIFTED && (total > quota || presumed.contains(generation))) {
+                nowOver.add(generation);
+                if (!over.contains(generation)) {
+                    LOG.warn("Namespace {} is over its quota of {} bytes, and may not grow", generation, quota);
+                }
+            } else if (over.contains(generation)) {
+                LOG.info("Namespace {} is within its quota again", generation);
+            }
+        });
+        over = nowOver;
+    }
+
+    /** Longer in a large cluster, so that the work stays bounded: there a run also takes longer to fill the nodes. */
+    private long choosePeriod() {
+        if (quotas.values().stream().allMatch(quota -> quota == NamespaceDirectory.LIFTED)) {
+            return LIFTED_PERIOD_MILLIS;
+        }
+        return Math.max(SHORTEST_PERIOD_MILLIS, probesByStart.size() * (1L + quotas.size() / QUOTAS_PER_MILLI));
+    }
+
+    private static Map<Long, Long> zip(@Nullable Object keys, @Nullable Object values) {
+        long[] first = (long[]) Objects.requireNonNull(keys);
+        long[] second = (long[]) Objects.requireNonNull(values);
+        Map<Long, Long> zipped = new TreeMap<>();
+        for (int i = 0; i < first.length; i++) {
+            zipped.put(first[i], second[i]);
+        }
+        return zipped;
+    }
+
+    private static long[] toArray(Set<Long> generations) {
+        return generations.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Watches one group, apart from the others, so that one without a primary holds none of them up. */
+    private final class Probe {
+        private final RepeatedCall repeatedCall = new RepeatedCall(node, Operation.RANGE_TYPE);
+        private final String start;
+        private Map<Long, Long> held = Map.of();
+        private Set<Long> believedOver = Set.of();
+        private boolean answered;
+        private long lookedAtMillis;
+
+        Probe(int start) {
+            this.start = Integer.toString(start);
+        }
+
+        void advance() {
+            if (!repeatedCall.isFree()) {
+                return;
+            }
+            if (answered && !believedOver.equals(over)) {
+                Set<Long> told = over;
+                repeatedCall.call(start, "over-quota", List.of(toArray(told)), true, _ -> believedOver = told);
+            } else if (!answered || node.nowMillis() >= lookedAtMillis + periodMillis) {
+                lookedAtMillis = node.nowMillis();
+                repeatedCall.call(start, "usage", List.of(toArray(quotas.keySet())), false, this::take);
+            }
+        }
+
+        private void take(@Nullable Object answer) {
+            Map<?, ?> usage = (Map<?, ?>) Objects.requireNonNull(answer);
+            held.forEach((generation, bytes) -> add(generation, -bytes));
+            held = zip(usage.get("namespaces"), usage.get("bytes"));
+            held.forEach(this::add);
+            believedOver = Arrays.stream((long[]) Objects.requireNonNull(usage.get("over")))
+                    .boxed()
+                    .collect(Collectors.toSet());
+            answered = true;
+            changed = true;
+            int end = Math.toIntExact((Long) Objects.requireNonNull(usage.get("end")));
+            if (end < Slots.COUNT) {
+                probesByStart.computeIfAbsent(end, Probe::new); // The group may have split.
+            }
+            if (held.keySet().stream().anyMatch(this::hasJustPassedQuota)) {
+                NamespaceQuotas.this.advance();
+            }
+        }
+
+        private boolean hasJustPassedQuota(long generation) {
+            return totals.getOrDefault(generation, 0L) > quotas.getOrDefault(generation, NamespaceDirectory.LIFTED)
+                    && !over.contains(generation);
+        }
+
+        private void add(long generation, long bytes) {
+            totals.merge(generation, bytes, (sum, more) -> sum + more == 0 ? null : sum + more);
+        }
+    }
+}

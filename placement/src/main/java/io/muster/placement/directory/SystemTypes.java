@@ -1,0 +1,48 @@
+package io.muster.placement.directory;
+
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.core.ObjectType;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The directory's object types. Each has one object, which {@link #objectOf} names.
+ *
+ * <p>For operators, {@code $cluster} has {@code map} (the newest {@code ClusterMap}, as bytes; null in the first moments
+ * of a cluster), {@code drain NODE} and {@code cancel-drain NODE} (by id or address; whether anything changed), and the
+ * call of {@link Joining}. Methods that start with {@code $} are for nodes alone.
+ */
+public final class SystemTypes {
+    public static final String CLUSTER = "$cluster";
+    public static final String CLUSTER_OBJECT = "cluster";
+    public static final String NAMESPACES = "$namespaces";
+    public static final String NAMESPACES_OBJECT = "all";
+
+    /** {@code USED RETIRED}: makes a salvaged registry agree with the generations that the salvaged groups know of. */
+    public static final String RECONCILE = "$reconcile";
+
+    private SystemTypes() {}
+
+    public static List<ObjectType> all() {
+        return List.of(Directory.TYPE, NamespaceDirectory.TYPE);
+    }
+
+    /** Every type that a node has before any is deployed. */
+    public static List<ObjectType> withBuiltIn() {
+        return Stream.concat(BuiltInTypes.all().stream(), all().stream()).toList();
+    }
+
+    public static String objectOf(String type) {
+        return type.equals(CLUSTER) ? CLUSTER_OBJECT : NAMESPACES_OBJECT;
+    }
+
+    /**
+     * Whether a caller from outside may call this method of this object. A second registry of namespaces would hand out
+     * generations again, and a node's method could skip a step of a drop. The two types have no method in common, so
+     * neither can take the other's name.
+     */
+    public static boolean isPublic(String name, String method) {
+        return !method.startsWith("$")
+                && all().stream().anyMatch(type -> objectOf(type.name()).equals(name) && type.effectOf(method) != null);
+    }
+}

@@ -1,0 +1,283 @@
+package io.muster.placement.map;
+
+import io.muster.state.core.Slots;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a cluster is doing, judged from its map and from the replicas of the nodes that answered. Use the directory's own
+ * map ({@code $cluster map}) when it answers: a node's copy may not show a join yet.
+ */
+public final class ClusterHealth {
+    public static final String UNFINISHED_RESTORE =
+            "A restore is under way or was interrupted, and no call is served until"
+                    + " it ends. If it was interrupted, run `muster restore FILE` again with the same file.";
+
+    /** A member and what it holds. The directory is not counted. */
+    public record NodeSummary(Member member, boolean answered, int replicas, int primaries) {}
+
+    /**
+     * A group that cannot serve, the nodes whose return would help, and what the operator can do.
+     *
+     * @param disksToTrust the nodes for which {@code trust-disk} would let it serve
+     */
+    public record StuckGroup(int group, List<Integer> waitingFor, List<Integer> disksToTrust, String advice) {}
+
+    private final ClusterMap map;
+    private final Diagnosis diagnosis;
+    private final Map<Integer, List<ReplicaReport>> answers;
+    private final Map<Integer, NavigableMap<Integer, ReplicaReport>> replicasByGroup = new TreeMap<>();
+
+    private ClusterHealth(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+        this.map = map;
+        this.answers = answers;
+        diagnosis = new Diagnosis(map, answers);
+        map.groups().forEach(group -> replicasByGroup.put(group.id(), new TreeMap<>()));
+        answers.forEach((node, replicas) -> replicas.forEach(replica -> replicasByGroup
+                .computeIfAbsent(replica.group(), _ -> new TreeMap<>())
+                .put(node, replica)));
+    }
+
+    /** {@code answers} holds the replicas of each node that answered, by the node's id. */
+    public static ClusterHealth of(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+        return new ClusterHealth(map, answers);
+    }
+
+    /** Whether every group has a primary and all its replicas caught up, and no move is left to make. */
+    public boolean isHealthy() {
+        return problems().isEmpty();
+    }
+
+    /** What keeps the cluster from being healthy, one line for each kind of trouble. */
+    public List<String> problems() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (GroupPlacement group : map.groups()) {
+            String trouble = troubleOf(group);
+            if (trouble != null) {
+                counts.merge(trouble, 1, Integer::sum);
+            }
+        }
+        List<String> problems = new ArrayList<>();
+        counts.forEach((trouble, count) -> problems.add(count + (count == 1 ? " group " : " groups ") + trouble));
+        if (problems.isEmpty() && !map.isSettled()) {
+            problems.add("placement is being planned");
+        }
+        return problems;
+    }
+
+    public List<NodeSummary> nodes() {
+        return map.members().stream().map(this::summarize).toList();
+    }
+
+    /** The group's primary, or -1 if it has none that can reach a majority. */
+    public int primaryOf(int group) {
+        ReplicaReport primary = primaryReport(group);
+        return primary == null ? -1 : primary.primary();
+    }
+
+    /** The group's voters by the newest word of its replicas, or else by the map. */
+    public List<Integer> votersOf(int group) {
+        return replicasOf(group).values().stream()
+                .filter(replica -> !replica.voters().isEmpty())
+                .max(Comparator.comparingLong(ReplicaReport::membershipVersion))
+                .map(ReplicaReport::voters)
+                .orElseGet(() -> map.nodesOf(group));
+    }
+
+    /** The replicas know of a split before the map does, and for good while the directory is stuck too. */
+    public List<StuckGroup> stuckGroups() {
+        return replicasByGroup.keySet().stream()
+                .filter(group -> isRestoring(group)
+                        || (primaryOf(group) < 0 && !votersOf(group).isEmpty()))
+                .map(group -> isRestoring(group)
+                        ? new StuckGroup(group, List.of(), List.of(), UNFINISHED_RESTORE)
+                        : diagnosis.explain(group, votersOf(group), replicasOf(group)))
+                .toList();
+    }
+
+    /** Why stopping the node now would stall a group, or null if it is safe. */
+    public @Nullable String whyUnsafeToStop(int node) {
+        for (int group : replicasByGroup.keySet()) {
+            List<Integer> voters = votersOf(group);
+            if (!voters.contains(node)) {
+                continue;
+            }
+            // A restarted replica may need the word of every other voter, so a bare majority is not enough.
+            List<Integer> unready = voters.stream()
+                    .filter(voter -> voter != node && !isCaughtUp(group, voter))
+                    .toList();
+            if (!unready.isEmpty()) {
+                return "it shares " + nameOf(group) + " with " + diagnosis.addresses(unready)
+                        + ", which is down or catching up";
+            }
+            if (voters.size() < ClusterMap.REPLICAS) {
+                return nameOf(group) + " has too few replicas to serve without it";
+            }
+            // Its clients return at the same time. Without them, one node could be left with nearly all.
+            GroupPlacement planned = map.group(group);
+            int preferred = planned == null ? node : planned.preferredPrimary();
+            if (preferred != node && voters.contains(preferred) && preferred != primaryOf(group)) {
+                return diagnosis.addresses(List.of(preferred)) + " has not yet taken " + nameOf(group) + " back";
+            }
+        }
+        return null;
+    }
+
+    /** Why the operator's word for the node's disk cannot be taken, or null if it can. */
+    public @Nullable String whyNotTrustDisk(int node) {
+        List<ReplicaReport> replicas = answers.get(node);
+        if (replicas == null) {
+            return "that node does not answer";
+        } else if (holdsNothing(replicas)) {
+            return "its folder is blank or damaged, or lacks writes that it is known to have made";
+        }
+        boolean wouldHelp =
+                stuckGroups().stream().anyMatch(stuck -> stuck.disksToTrust().contains(node));
+        return wouldHelp ? null : "no stuck group would get a majority by it";
+    }
+
+    /** The nodes that cannot speak for another's disk, because they are down or have lost their own. */
+    public List<Integer> absentWitnesses() {
+        return Stream.concat(
+                        map.members().stream().map(Member::id),
+                        answers.values().stream()
+                                .flatMap(List::stream)
+                                .flatMap(replica -> replica.waitingFor().stream()))
+                .distinct()
+                .filter(node -> holdsNothing(answers.getOrDefault(node, List.of())))
+                .toList();
+    }
+
+    /** Why the node's replicas cannot be moved away now, or null if they can. */
+    public @Nullable String whyUnsafeToDrain(int node) {
+        long others = map.activeMembers().stream()
+                .filter(member -> member.id() != node && answers.containsKey(member.id()))
+                .count();
+        if (others < ClusterMap.REPLICAS) {
+            return "only " + others + " other active nodes answer, and " + ClusterMap.REPLICAS
+                    + " replicas need one each";
+        }
+        return stuckGroups().stream()
+                .filter(stuck -> votersOf(stuck.group()).contains(node))
+                .map(stuck -> "it holds " + nameOf(stuck.group()) + ", which cannot serve")
+                .findFirst()
+                .orElse(null);
+    }
+
+    /**
+     * Why the other active nodes could not hold the data, or null if they could. Placement gives each an equal share,
+     * whatever its heap.
+     *
+     * @param limitBytes how much data a node may hold, by its id, for those that have said
+     */
+    public @Nullable String whyNoRoomWithout(int node, Map<Integer, Long> limitBytes) {
+        List<Integer> staying = map.activeMembers().stream()
+                .map(Member::id)
+                .filter(id -> id != node)
+                .toList();
+        if (staying.isEmpty()
+                || map.groups().stream().noneMatch(group -> group.nodes().contains(node))) {
+            return null;
+        }
+        long oneCopy = replicasByGroup.values().stream()
+                .mapToLong(replicas -> replicas.values().stream()
+                        .mapToLong(ReplicaReport::bytes)
+                        .max()
+                        .orElse(0))
+                .sum();
+        long share = oneCopy * ClusterMap.REPLICAS / staying.size();
+        return limitBytes.entrySet().stream()
+                .filter(limit -> staying.contains(limit.getKey()) && limit.getValue() < share)
+                .min(Map.Entry.comparingByValue())
+                .map(least ->
+                        "the %d nodes that stay would hold about %d MiB each, and %s has room for %d MiB. Add nodes or delete data first"
+                                .formatted(
+                                        staying.size(),
+                                        Math.ceilDiv(share, 1 << 20),
+                                        diagnosis.addresses(List.of(least.getKey())),
+                                        least.getValue() >> 20))
+                .orElse(null);
+    }
+
+    private @Nullable String troubleOf(GroupPlacement group) {
+        ReplicaReport primary = primaryReport(group.id());
+        if (primary == null) {
+            return "without a primary";
+        } else if (primary.restoring()) {
+            return "closed by an unfinished restore";
+        } else if (!primary.voters().stream().allMatch(voter -> isCaughtUp(group.id(), voter))) {
+            return "with a replica that is down or catching up";
+        } else if (!group.isSettled() || !group.isReachedBy(primary) || primary.end() != group.end()) {
+            return "to move or split";
+        } else if (primary.primary() != group.preferredPrimary()) {
+            return "to hand over to the preferred primary";
+        }
+        return null;
+    }
+
+    private NodeSummary summarize(Member member) {
+        List<ReplicaReport> replicas = answers.get(member.id());
+        int[] held = replicas == null
+                ? map.dataGroups().stream()
+                        .filter(group -> group.target().contains(member.id()))
+                        .mapToInt(GroupPlacement::id)
+                        .toArray()
+                : replicas.stream()
+                        .mapToInt(ReplicaReport::group)
+                        .filter(group ->
+                                group != Slots.DIRECTORY && votersOf(group).contains(member.id()))
+                        .toArray();
+        int primaries = (int) Arrays.stream(held)
+                .filter(group -> primaryOf(group) == member.id())
+                .count();
+        return new NodeSummary(member, replicas != null, held.length, primaries);
+    }
+
+    private @Nullable ReplicaReport primaryReport(int group) {
+        return replicasOf(group).entrySet().stream()
+                .filter(replica -> replica.getValue().primary() == replica.getKey())
+                .map(Map.Entry::getValue)
+                .max(Comparator.comparingLong(ReplicaReport::term))
+                .filter(primary -> 2
+                                * primary.voters().stream()
+                                        .filter(primary.lagging()::contains)
+                                        .count()
+                        < primary.voters().size())
+                .orElse(null);
+    }
+
+    private boolean isRestoring(int group) {
+        ReplicaReport primary = primaryReport(group);
+        return primary != null && primary.restoring();
+    }
+
+    private boolean isCaughtUp(int group, int node) {
+        ReplicaReport replica = replicasOf(group).get(node);
+        ReplicaReport primary = primaryReport(group);
+        return replica != null
+                && !replica.recovering()
+                && !replica.lost()
+                && primary != null
+                && !primary.lagging().contains(node);
+    }
+
+    private NavigableMap<Integer, ReplicaReport> replicasOf(int group) {
+        return replicasByGroup.getOrDefault(group, Collections.emptyNavigableMap());
+    }
+
+    private static boolean holdsNothing(List<ReplicaReport> replicas) {
+        return replicas.stream().allMatch(ReplicaReport::lost);
+    }
+
+    private static String nameOf(int group) {
+        return group == Slots.DIRECTORY ? "the directory" : "group " + group;
+    }
+}

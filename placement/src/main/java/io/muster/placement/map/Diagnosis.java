@@ -1,0 +1,144 @@
+package io.muster.placement.map;
+
+import io.muster.placement.map.ClusterHealth.StuckGroup;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Says why a group has no primary, and what the operator can do about it. */
+record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+    private static final String SALVAGE =
+            "stop the nodes, run `muster salvage` on their folders and restore its file into a new cluster";
+
+    StuckGroup explain(int group, List<Integer> voters, Map<Integer, ReplicaReport> replicas) {
+        Set<Integer> awaited = new TreeSet<>();
+        voters.stream().filter(voter -> !answers.containsKey(voter)).forEach(awaited::add);
+        awaited.addAll(absentMajority(group));
+        replicas.values().forEach(replica -> awaited.addAll(replica.waitingFor()));
+        List<Integer> waitingFor = List.copyOf(awaited);
+        List<Integer> lost = lostAmong(voters, replicas);
+        List<Integer> absent = absentAmong(voters);
+        // Recovery also waits for a voter whose removal has not been committed.
+        List<Integer> witnesses =
+                Stream.concat(voters.stream(), waitingFor.stream()).distinct().toList();
+        List<Integer> unproven = voters.stream()
+                .filter(voter -> Optional.ofNullable(replicas.get(voter))
+                        .filter(replica -> replica.recovering() && !replica.lost())
+                        .isPresent())
+                .toList();
+        int missing = absent.size() + lost.size();
+        List<Integer> disksToTrust = List.of();
+        String advice;
+        if (2 * absent.size() >= voters.size() || !absentMajority(group).isEmpty()) {
+            advice = "Too few of its replicas are running. Start " + addresses(waitingFor)
+                    + ". If they are gone for good, " + SALVAGE + ".";
+        } else if (replicas.values().stream().allMatch(replica -> replica.end() < 0)) {
+            advice = "No running node has a copy of it. " + whereToFindACopy(group);
+        } else if (2 * lost.size() > voters.size()) {
+            advice = addresses(lost)
+                    + " lost their data, or run on old copies of it. Start them on their current folders"
+                    + " if you have those; otherwise " + SALVAGE + ".";
+        } else if (2 * missing > voters.size()) {
+            advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
+                    + ", or start " + addresses(lost)
+                    + " on its current folder if you have that. If both are gone for good, " + SALVAGE + ".";
+        } else if (voters.size() == 2 && lost.size() == 1) {
+            disksToTrust =
+                    voters.stream().filter(voter -> !lost.contains(voter)).toList();
+            advice = addresses(lost) + " has lost its data, and no other node can tell whether "
+                    + addresses(disksToTrust)
+                    + " runs on its latest folder. If that is no copy, and was not left behind in a move, run `muster trust-disk "
+                    + addresses(disksToTrust) + "`, which loses nothing.";
+        } else if (!unproven.isEmpty()
+                && (!absentAmong(witnesses).isEmpty()
+                        || !lostAmong(witnesses, replicas).isEmpty())) {
+            disksToTrust = unproven;
+            advice = adviceOnUnprovenDisks(unproven, absentAmong(witnesses), lostAmong(witnesses, replicas));
+        } else if (voters.size() == 1 && !unproven.isEmpty()) {
+            disksToTrust = unproven;
+            advice = addresses(unproven)
+                    + " has the only replica, and does not use a folder that was copied or moved until"
+                    + " it is known to be the latest. If it is, and no node has joined since it was copied, run `muster"
+                    + " trust-disk " + addresses(unproven) + "`. Otherwise start the other nodes.";
+        } else if (2 * missing == voters.size()) {
+            advice = addresses(lost)
+                    + " lost data, and can be refilled only while all the nodes in this group run and the"
+                    + " other stuck groups have been seen to. If that cannot be done, " + SALVAGE + ".";
+        } else {
+            advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
+                    + " and the network between them.";
+        }
+        return new StuckGroup(group, waitingFor, disksToTrust, advice);
+    }
+
+    private List<Integer> absentAmong(List<Integer> nodes) {
+        return nodes.stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    private List<Integer> lostAmong(List<Integer> nodes, Map<Integer, ReplicaReport> replicas) {
+        return nodes.stream()
+                .filter(node -> answers.containsKey(node)
+                        && (!replicas.containsKey(node) || replicas.get(node).lost()))
+                .toList();
+    }
+
+    private String adviceOnUnprovenDisks(List<Integer> unproven, List<Integer> absent, List<Integer> lost) {
+        String commands = unproven.stream()
+                .map(node -> "`muster trust-disk " + (sharesAddress(node) ? node : addressOf(node)) + "`")
+                .collect(Collectors.joining(" and "));
+        return "After a reboot, a move, or a stop while another node was down, " + addresses(unproven)
+                + " cannot tell a current disk from an old copy without "
+                + (absent.isEmpty()
+                        ? addresses(lost) + ", which has lost its data. If"
+                        : addresses(absent) + ". Start that node if you can. Otherwise, if")
+                + " no folder was put back from a copy, run " + commands
+                + ", which loses nothing. If one was, or that does not help, "
+                + SALVAGE + ".";
+    }
+
+    private String whereToFindACopy(int group) {
+        return answers.values().stream()
+                .flatMap(List::stream)
+                .filter(replica -> replica.group() < group && group < replica.end())
+                .map(ReplicaReport::group)
+                .max(Comparator.naturalOrder())
+                .map(parent -> "A copy of group " + parent + " is from before they split, so see to that group first.")
+                .orElse("Bring back a node or a disk that held it, or restore a backup into a new cluster.");
+    }
+
+    private List<Integer> absentMajority(int group) {
+        GroupPlacement planned = map.groupOwning(group);
+        List<Integer> absent = absentAmong(planned.nodes());
+        return 2 * absent.size() > planned.target().size() ? absent : List.of();
+    }
+
+    String addresses(List<Integer> nodes) {
+        return nodes.stream().map(this::describe).collect(Collectors.joining(", "));
+    }
+
+    private String describe(int node) {
+        if (!sharesAddress(node)) {
+            return addressOf(node);
+        }
+        return "node " + node + (answers.containsKey(node) ? " (now at " : " (last at ") + addressOf(node) + ")";
+    }
+
+    private String addressOf(int node) {
+        return Objects.requireNonNullElse(map.addressOf(node), "node " + node);
+    }
+
+    /** As when a folder has been moved to the address of a node that is down. */
+    private boolean sharesAddress(int node) {
+        String address = addressOf(node);
+        return map.members().stream()
+                .anyMatch(other -> other.id() != node
+                        && other.state() != Member.State.REMOVED
+                        && other.address().equals(address));
+    }
+}

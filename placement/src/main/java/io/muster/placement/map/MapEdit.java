@@ -1,0 +1,178 @@
+package io.muster.placement.map;
+
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.Status;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The rules by which a map becomes the next version. Calls from nodes may be repeated or come late, so each rule
+ * ignores a request that was based on something which has since changed.
+ */
+public final class MapEdit {
+    private static final int REMOVED_MEMBERS_LISTED = 256;
+
+    private final ClusterMap base;
+    private final long version;
+    private final NavigableMap<Integer, Member> members = new TreeMap<>();
+    private final NavigableMap<Integer, GroupPlacement> groups = new TreeMap<>();
+    private int nextNodeId;
+    private boolean planned;
+    private boolean decided;
+
+    public MapEdit(ClusterMap base) {
+        this.base = base;
+        version = base.version() + 1;
+        nextNodeId = base.header().nextNodeId();
+        planned = base.header().planned();
+    }
+
+    /** The next version, or the same map if nothing changed. */
+    public ClusterMap result() {
+        if (members.isEmpty() && groups.isEmpty() && !decided) {
+            return base;
+        }
+        ClusterMap.Header old = base.header();
+        ClusterMap.Header header = new ClusterMap.Header(
+                old.clusterId(),
+                version,
+                members.isEmpty() ? old.rosterVersion() : version,
+                decided ? version : old.decidedAt(),
+                members.isEmpty() ? old.forgottenThrough() : forgettable(),
+                nextNodeId,
+                planned);
+        return base.with(header, members.values(), groups.values());
+    }
+
+    /** Returns the node's id. */
+    public int join(Member details) {
+        Member known = base.memberAt(details.address());
+        if (known != null) {
+            return known.id();
+        }
+        if (nextNodeId > Member.MAX_ID) {
+            throw new Refusal(Status.FAILED, "this cluster has used up its node ids");
+        }
+        put(details.as(nextNodeId, Member.State.ACTIVE, version));
+        planned = false;
+        return nextNodeId++;
+    }
+
+    /** A member says that it is alive and where. Its {@code changedAt} names the entry that it wants replaced. */
+    public void announce(Member details) {
+        Member known = base.member(details.id());
+        if (known == null || known.state() == Member.State.REMOVED || known.changedAt() != details.changedAt()) {
+            return;
+        }
+        put(details.as(known.id(), known.isLive() ? known.state() : Member.State.ACTIVE, version));
+        planned &= known.isLive()
+                && known.zone().equals(details.zone())
+                && known.machine().equals(details.machine());
+    }
+
+    public void drain(Member member) {
+        if (member.state() == Member.State.DRAINING) {
+            return;
+        }
+        long others = base.activeMembers().stream()
+                .filter(other -> other.id() != member.id())
+                .count();
+        if (others < ClusterMap.REPLICAS) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "without " + member.address() + " there would be " + others + " active nodes for "
+                            + ClusterMap.REPLICAS + " replicas; add a node first");
+        }
+        setState(member, Member.State.DRAINING);
+    }
+
+    public void cancelDrain(Member member) {
+        if (member.state() == Member.State.DRAINING) {
+            setState(member, Member.State.ACTIVE);
+        }
+    }
+
+    /** A primary tells where its group's range ends, and which plan it has reached, if any. */
+    public void report(int id, int end, long reachedPlan) {
+        GroupPlacement group = group(id);
+        if (id < end && end < group.end()) {
+            put(group.part(id, end, version));
+            put(group.part(end, group.end(), version));
+            planned = false;
+        }
+        if (group.moving()
+                && reachedPlan == group.planVersion()
+                && end == group(id).end()) {
+            put(group(id).arrived(version));
+        }
+    }
+
+    /** Follows orders made from the map of version {@code basis}, unless members changed or others were followed since. */
+    public void follow(long basis, List<Directive> orders) {
+        if (basis >= base.header().decidedAt() && basis >= base.header().rosterVersion()) {
+            decided = true;
+            orders.forEach(order -> follow(order, basis));
+        }
+    }
+
+    private void follow(Directive order, long basis) {
+        int subject = order.subject();
+        switch (order.kind()) {
+            case INTEND -> {
+                GroupPlacement group = group(subject).intending(order.values(), version);
+                put(group.moving() && !group.target().equals(group.intended()) ? group.started(version) : group);
+            }
+            case START -> put(group(subject).started(version));
+            case SPLIT -> {
+                if (group(subject).changedAt() <= basis) {
+                    put(group(subject).splittingAt(order.values().getFirst(), version));
+                }
+            }
+            case LEAD -> put(group(subject).ledBy(order.values().getFirst(), version));
+            case GIVE_UP -> setState(member(subject), Member.State.DEAD);
+            case REMOVE -> put(member(subject).as(subject, Member.State.REMOVED, version));
+            case PLANNED -> planned = base.groups().size() == subject;
+        }
+    }
+
+    private void setState(Member member, Member.State state) {
+        put(member.as(member.id(), state, version));
+        planned = false;
+    }
+
+    private long forgettable() {
+        return base.membersAndRemoved().stream()
+                .filter(member -> member.state() == Member.State.REMOVED)
+                .map(Member::changedAt)
+                .sorted(Comparator.reverseOrder())
+                .skip(REMOVED_MEMBERS_LISTED)
+                .findFirst()
+                .orElse(base.header().forgottenThrough());
+    }
+
+    private Member member(int id) {
+        Member member = base.member(id);
+        if (member == null) {
+            throw new Refusal(Status.BAD_ARGUMENT, "there is no node " + id);
+        }
+        return member;
+    }
+
+    private GroupPlacement group(int id) {
+        GroupPlacement group = groups.containsKey(id) ? groups.get(id) : base.group(id);
+        if (group == null) {
+            throw new Refusal(Status.BAD_ARGUMENT, "there is no group " + id);
+        }
+        return group;
+    }
+
+    private void put(Member member) {
+        members.put(member.id(), member);
+    }
+
+    private void put(GroupPlacement group) {
+        groups.put(group.id(), group);
+    }
+}

@@ -1,0 +1,129 @@
+package io.muster.placement.map;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import java.util.stream.Stream;
+
+/**
+ * A node as the directory knows it. Text that the node does not have is empty.
+ *
+ * @param id never reused within a cluster
+ * @param changedAt the version of the map in which this entry last changed
+ * @param firstEpoch where the node last started over, or 0: a folder that has not got that far is an old copy
+ * @param formerAddress where it was before it last moved, and may have left a folder behind
+ */
+public record Member(
+        int id,
+        String address,
+        String resp,
+        String http,
+        String zone,
+        String machine,
+        State state,
+        long changedAt,
+        long firstEpoch,
+        String formerAddress) {
+    public static final int MAX_ID = (1 << 22) - 1;
+    private static final int MAX_TEXT_LENGTH = 300;
+
+    /** Set in the written id if the last two fields follow. Formats 1 and 2 never have it. */
+    private static final int HAS_PAST = MAX_ID + 1;
+
+    public enum State {
+        ACTIVE,
+        /** Its replicas are moving away, after which it is removed. */
+        DRAINING,
+        /** Given up for dead. It becomes active again if it comes back. */
+        DEAD,
+        /** Gone for good, and listed only so that it can be told. */
+        REMOVED
+    }
+
+    public Member {
+        if (id < 0 || id > MAX_ID) {
+            throw new IllegalArgumentException("a node's id must be from 0 to " + MAX_ID + ", not " + id);
+        }
+        if (address.isEmpty()) {
+            throw new IllegalArgumentException("a node needs an address");
+        }
+        if (Stream.of(address, resp, http, zone, machine).anyMatch(text -> text.length() > MAX_TEXT_LENGTH)) {
+            throw new IllegalArgumentException(
+                    "a node's addresses, zone and machine may have " + MAX_TEXT_LENGTH + " characters each");
+        }
+    }
+
+    /** A node as it describes itself. */
+    public static Member of(int id, String address, String resp, String http, String zone, String machine) {
+        return new Member(id, address, resp, http, zone, machine, State.ACTIVE, 0, 0, "");
+    }
+
+    /** Whether the node is expected to be running. */
+    public boolean isLive() {
+        return state == State.ACTIVE || state == State.DRAINING;
+    }
+
+    /** This node's addresses, zone and machine under another standing. */
+    Member as(int newId, State newState, long version) {
+        return new Member(newId, address, resp, http, zone, machine, newState, version, firstEpoch, formerAddress);
+    }
+
+    Member at(String newAddress) {
+        return new Member(id, newAddress, resp, http, zone, machine, state, changedAt, firstEpoch, formerAddress);
+    }
+
+    /** These details in place of that entry, which passes on what it knows of the node's past. */
+    public Member replacing(Member entry, long knownFirstEpoch) {
+        return new Member(
+                entry.id,
+                address,
+                resp,
+                http,
+                zone,
+                machine,
+                entry.state,
+                entry.changedAt,
+                Math.max(entry.firstEpoch, knownFirstEpoch),
+                address.equals(entry.address) ? entry.formerAddress : entry.address);
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter();
+        write(out);
+        return out.toArray();
+    }
+
+    public void write(ByteWriter out) {
+        boolean hasPast = firstEpoch > 0 || !formerAddress.isEmpty();
+        out.varint(hasPast ? id | HAS_PAST : id)
+                .text(address)
+                .text(resp)
+                .text(http)
+                .text(zone)
+                .text(machine);
+        out.text(state.name()).varint(changedAt);
+        if (hasPast) {
+            out.varint(firstEpoch).text(formerAddress);
+        }
+    }
+
+    public static Member read(ByteReader in) {
+        int id = in.natural();
+        boolean hasPast = (id & HAS_PAST) != 0;
+        try {
+            return new Member(
+                    id & ~HAS_PAST,
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    in.text(),
+                    State.valueOf(in.text()),
+                    in.varint(),
+                    hasPast ? in.varint() : 0,
+                    hasPast ? in.text() : "");
+        } catch (IllegalArgumentException e) {
+            throw new MalformedException(String.valueOf(e.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The cluster map: which nodes exist, and where each group lives. */
+package io.muster.placement.map;

@@ -1,0 +1,94 @@
+package io.muster.placement.plan;
+
+import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.HousekeepingSettings;
+import io.muster.placement.map.Member;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+
+/** What the directory's replicas have been told of silent nodes, and which of those to give up. */
+public final class Suspicions {
+    private static final int MASS_PERCENT = 10;
+
+    private record RecoveryResponse(Map<Integer, Long> millisByNode, long heardAt) {}
+
+    private final HousekeepingSettings settings;
+    private final Map<Integer, RecoveryResponse> byWatcher = new TreeMap<>();
+    private long patientUntil;
+
+    public Suspicions(HousekeepingSettings settings) {
+        this.settings = settings;
+    }
+
+    public void record(int watcher, Map<Integer, Long> millisByNode, long now) {
+        byWatcher.put(watcher, new RecoveryResponse(millisByNode, now));
+    }
+
+    /**
+     * The live members that look dead, with the silence that enough of their watchers agree on: two if there are two,
+     * and most of those that are not under suspicion themselves.
+     */
+    NavigableMap<Integer, Long> suspects(IntFunction<List<Integer>> watchersOf, ClusterMap map, long now) {
+        byWatcher.values().removeIf(recoveryResponse -> now - recoveryResponse.heardAt() > settings.suspectMillis());
+        Set<Integer> accused = new TreeSet<>();
+        byWatcher
+                .values()
+                .forEach(recoveryResponse ->
+                        accused.addAll(recoveryResponse.millisByNode().keySet()));
+        NavigableMap<Integer, Long> suspects = new TreeMap<>();
+        for (int node : accused) {
+            List<Integer> watchers = watchersOf.apply(node);
+            List<Long> silences = watchers.stream()
+                    .map(byWatcher::get)
+                    .filter(Objects::nonNull)
+                    .map(recoveryResponse -> recoveryResponse.millisByNode().get(node))
+                    .filter(Objects::nonNull)
+                    .sorted(Comparator.reverseOrder())
+                    .toList();
+            long able = watchers.stream()
+                    .filter(watcher -> byWatcher.containsKey(watcher) || !accused.contains(watcher))
+                    .count();
+            int needed = Math.max(Math.min(2, watchers.size()), (int) able / 2 + 1);
+            Member member = map.member(node);
+            if (member != null && member.isLive() && silences.size() >= needed) {
+                suspects.put(node, silences.get(needed - 1));
+            }
+        }
+        return suspects;
+    }
+
+    /** The active members whose time is up, if the others are a majority and have room for three replicas. */
+    List<Integer> overdue(NavigableMap<Integer, Long> suspects, ClusterMap map, long now) {
+        if (suspects.isEmpty()) {
+            return List.of();
+        }
+        int active = map.activeMembers().size();
+        List<Integer> silent = suspects.keySet().stream()
+                .filter(node -> map.isIn(node, Member.State.ACTIVE))
+                .toList();
+        if (silent.size() > Math.max(1, active * MASS_PERCENT / 100)) {
+            // The last nodes to come back from a mass restart get a whole grace period of their own.
+            patientUntil = now + settings.graceMillis();
+        }
+        int survivors = active - silent.size();
+        if (survivors < ClusterMap.REPLICAS || 2 * survivors <= active) {
+            return List.of();
+        }
+        long grace = now < patientUntil ? settings.massGraceMillis() : settings.graceMillis();
+        // Nodes that fell silent together go together: giving one up changes who watches the others.
+        boolean due =
+                silent.stream().anyMatch(node -> suspects.getOrDefault(node, 0L) >= grace + settings.pulseMillis());
+        return due
+                ? silent.stream()
+                        .filter(node -> suspects.getOrDefault(node, 0L) >= grace - settings.pulseMillis())
+                        .toList()
+                : List.of();
+    }
+}

@@ -1,0 +1,208 @@
+package io.muster.placement.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.placement.FakeCluster;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterHealthTest {
+    private final ClusterMap map = Layouts.founded(3, 0);
+
+    @Test
+    void anyNodeOfAHealthyClusterMayStopButNotBeDrained() {
+        ClusterHealth health = ClusterHealth.of(map, Map.of(0, serving(), 1, serving(), 2, serving()));
+
+        assertThat(health.problems()).isEmpty();
+        assertThat(health.nodes()).hasSize(3).allMatch(node -> node.replicas() == 12 && node.primaries() == 4);
+        assertThat(health.whyUnsafeToStop(1)).isNull();
+        assertThat(health.whyUnsafeToDrain(1)).contains("only 2 other");
+    }
+
+    @Test
+    void withOneNodeDownNoOtherMayStop() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        cluster.nodes.get(2).up = false;
+        cluster.run(1_000);
+
+        ClusterHealth health = cluster.health();
+
+        assertThat(health.problems()).containsExactly("13 groups with a replica that is down or catching up");
+        assertThat(health.stuckGroups()).isEmpty();
+        assertThat(health.whyUnsafeToStop(1)).contains("host-2:7400");
+        assertThat(health.whyUnsafeToStop(2)).isNull();
+    }
+
+    @Test
+    void noOtherNodeMayStopUntilARestartedOneHasItsPrimariesBack() {
+        FakeCluster cluster = new FakeCluster(3, 0, 1);
+        cluster.nodes.get(2).up = false;
+        cluster.run(3_000);
+        cluster.nodes.get(2).up = true;
+        cluster.run(1_000);
+        assertThat(cluster.health().whyUnsafeToStop(1)).contains("host-2:7400 has not yet taken");
+
+        cluster.run(3_000);
+        assertThat(cluster.health().whyUnsafeToStop(1)).isNull();
+    }
+
+    @Test
+    void aGroupThatWaitsForAWitnessNamesItAndTheWayOut() {
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, recovering(List.of(2), false), 1, recovering(List.of(2), false)));
+
+        assertThat(health.stuckGroups()).hasSize(13).allSatisfy(stuck -> {
+            assertThat(stuck.waitingFor()).containsExactly(2);
+            assertThat(stuck.advice())
+                    .contains("host-2:7400", "`muster trust-disk host-0:7400`", "`muster trust-disk host-1:7400`");
+        });
+        assertThat(health.whyNotTrustDisk(0)).isNull();
+        assertThat(health.whyNotTrustDisk(2)).isEqualTo("that node does not answer");
+        assertThat(health.absentWitnesses()).containsExactly(2);
+    }
+
+    @Test
+    void aLostDiskBesideADeadNodeCallsForThatNodeOrASalvage() {
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, recovering(List.of(2), true), 1, recovering(List.of(2), false)));
+
+        assertThat(health.stuckGroups().getFirst().advice())
+                .contains("Start host-2:7400", "host-0:7400 on its current folder", "muster salvage")
+                .doesNotContain("trust-disk");
+        assertThat(health.whyNotTrustDisk(0)).contains("lacks writes");
+        assertThat(health.whyNotTrustDisk(1)).contains("no stuck group");
+    }
+
+    @Test
+    void twoWipedReplicasAreNamed() {
+        ClusterHealth health = ClusterHealth.of(
+                map, Map.of(0, recovering(List.of(), true), 1, List.of(), 2, recovering(List.of(), false)));
+
+        assertThat(health.stuckGroups().getFirst().advice()).startsWith("host-0:7400, host-1:7400 lost their data");
+    }
+
+    @Test
+    void aStuckGroupIsNamedEvenIfTheMapHasNotHeardOfItsSplit() {
+        GroupPlacement parent = map.groupOwning(0);
+        GroupPlacement child = GroupPlacement.founded(parent.end() / 2, parent.end(), parent.target(), 1);
+        List<ReplicaReport> replicas = List.of(report(child, -1, List.of(2), false));
+
+        assertThat(ClusterHealth.of(map, Map.of(0, replicas, 1, replicas)).stuckGroups())
+                .anyMatch(stuck -> stuck.group() == child.id() && stuck.advice().contains("muster trust-disk"));
+    }
+
+    @Test
+    void anOldCopyWaitsForTheNodesThatTheGroupMovedTo() {
+        ClusterMap wide = Layouts.founded(6, 0);
+        GroupPlacement moved = wide.groupOwning(0);
+        List<Integer> former = IntStream.range(0, 6)
+                .boxed()
+                .filter(Predicate.not(moved.target()::contains))
+                .toList();
+        List<ReplicaReport> old =
+                List.of(report(GroupPlacement.founded(0, moved.end(), former, 1), -1, former.subList(2, 3), false));
+        Map<Integer, List<ReplicaReport>> answers = new HashMap<>(Map.of(former.get(0), old, former.get(1), old));
+        answers.put(moved.target().get(0), List.of());
+
+        ClusterHealth health = ClusterHealth.of(wide, answers);
+        assertThat(health.stuckGroups().getFirst().waitingFor())
+                .containsAll(moved.target().subList(1, 3));
+        assertThat(health.stuckGroups().getFirst().advice()).startsWith("Too few");
+    }
+
+    @Test
+    void aGroupWithNoCopyIsToldWhereToFindOne() {
+        int child = map.groupOwning(0).end();
+        GroupPlacement unsplit =
+                GroupPlacement.founded(0, map.groupOwning(child).end(), List.of(0, 1, 2), 1);
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, List.of(report(unsplit, -1, List.of(2), false)), 1, List.of()));
+
+        assertThat(health.stuckGroups().get(1).advice()).contains("copy of group 0");
+        assertThat(health.stuckGroups().get(2).advice()).contains("restore a backup");
+    }
+
+    @Test
+    void aHalfRestoredClusterIsNotHealthyAndNamesTheCommand() {
+        List<ReplicaReport> closed = map.groups().stream()
+                .map(group -> report(group, group.preferredPrimary(), List.of(), false, true))
+                .toList();
+        ClusterHealth health = ClusterHealth.of(map, Map.of(0, closed, 1, closed, 2, closed));
+
+        assertThat(health.problems()).containsExactly("13 groups closed by an unfinished restore");
+        assertThat(health.stuckGroups())
+                .hasSize(13)
+                .allMatch(stuck -> stuck.advice().contains("`muster restore FILE`"));
+    }
+
+    @Test
+    void nodesThatHaveHadOneAddressAreToldApartByTheirIds() {
+        ClusterMap swapped = map.withAddresses(node -> node == 0 ? "host-1:7400" : null);
+        ClusterHealth health =
+                ClusterHealth.of(swapped, Map.of(0, recovering(List.of(1), false), 2, recovering(List.of(1), false)));
+
+        assertThat(health.stuckGroups().getFirst().advice())
+                .contains(
+                        "node 0 (now at host-1:7400), host-2:7400 cannot tell",
+                        "without node 1 (last at host-1:7400)",
+                        "`muster trust-disk 0` and `muster trust-disk host-2:7400`");
+    }
+
+    @Test
+    void aVoterWhoseRemovalIsNotCommittedStillCountsAsAMissingWitness() {
+        ClusterHealth health = ClusterHealth.of(
+                map,
+                Map.of(
+                        0,
+                        recovering(List.of(3), false),
+                        1,
+                        recovering(List.of(3), false),
+                        2,
+                        recovering(List.of(3), false)));
+
+        assertThat(health.whyNotTrustDisk(0)).isNull();
+        assertThat(health.absentWitnesses()).containsExactly(3);
+    }
+
+    private List<ReplicaReport> serving() {
+        return map.groups().stream()
+                .map(group -> report(group, group.preferredPrimary(), List.of(), false))
+                .toList();
+    }
+
+    private List<ReplicaReport> recovering(List<Integer> waitingFor, boolean lost) {
+        return map.groups().stream()
+                .map(group -> report(group, -1, waitingFor, lost))
+                .toList();
+    }
+
+    private static ReplicaReport report(GroupPlacement group, int primary, List<Integer> waitingFor, boolean lost) {
+        return report(group, primary, waitingFor, lost, false);
+    }
+
+    private static ReplicaReport report(
+            GroupPlacement group, int primary, List<Integer> waitingFor, boolean lost, boolean restoring) {
+        return new ReplicaReport(
+                group.id(),
+                group.end(),
+                1,
+                primary,
+                0,
+                group.target(),
+                List.of(),
+                List.of(),
+                primary < 0,
+                waitingFor,
+                lost,
+                restoring,
+                0,
+                0,
+                0,
+                0,
+                0);
+    }
+}

@@ -1,0 +1,88 @@
+package io.muster.placement.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.placement.plan.Balancer;
+import io.muster.placement.plan.Planner;
+import io.muster.placement.plan.Suspicions;
+import io.muster.state.core.Slots;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The planner and the directory's rules, with groups that split and move as soon as they are told to. */
+public final class IdealCluster {
+    private final HousekeepingSettings settings = HousekeepingSettings.defaults();
+    private final Planner planner =
+            new Planner(settings, new Suspicions(settings), new Balancer(settings), _ -> List.of());
+    private long now;
+    public ClusterMap map;
+    public int mostMovesAtOneNode;
+
+    public IdealCluster(ClusterMap map) {
+        this.map = map;
+    }
+
+    public void edit(Consumer<MapEdit> change) {
+        MapEdit edit = new MapEdit(map);
+        change.accept(edit);
+        map = edit.result();
+    }
+
+    public void join(int count, int zones) {
+        for (int i = 0; i < count; i++) {
+            edit(edit -> edit.join(Layouts.member(map.header().nextNodeId(), zones)));
+        }
+    }
+
+    public void drain(int node) {
+        edit(edit -> edit.drain(map.member(node)));
+    }
+
+    public void giveUp(int node) {
+        edit(edit -> edit.follow(map.version(), List.of(Directive.of(Directive.Kind.GIVE_UP, node))));
+    }
+
+    public void revive(int node) {
+        edit(edit -> edit.announce(map.member(node)));
+    }
+
+    /** Runs until nothing is left to do, and returns the fraction of all replicas' data that was copied. */
+    public double settle() {
+        long slotsCopied = 0;
+        for (int steps = 0; !map.isSettled(); steps++) {
+            assertThat(steps).as("steps to settle").isLessThan(20_000);
+            slotsCopied += step();
+        }
+        return slotsCopied / (3.0 * Slots.COUNT);
+    }
+
+    public long step() {
+        now += 500;
+        Planner.Decision decision = planner.step(map, now);
+        if (decision == null) {
+            return 0;
+        }
+        ClusterMap before = map;
+        edit(edit -> edit.follow(decision.basis(), decision.orders()));
+        long slotsCopied = 0;
+        Map<Integer, Integer> arrivals = new HashMap<>();
+        MapEdit reports = new MapEdit(map);
+        for (GroupPlacement group : map.groups()) {
+            if (group.splitAt() != GroupPlacement.NONE) {
+                reports.report(group.id(), group.splitAt(), 0);
+            } else if (group.moving()) {
+                for (int node : group.target()) {
+                    if (!before.group(group.id()).target().contains(node)) {
+                        slotsCopied += group.size();
+                        mostMovesAtOneNode = Math.max(mostMovesAtOneNode, arrivals.merge(node, 1, Integer::sum));
+                    }
+                }
+                reports.report(group.id(), group.end(), group.planVersion());
+            }
+        }
+        map = reports.result();
+        return slotsCopied;
+    }
+}

@@ -1,0 +1,2 @@
+/** How frames, calls and values are encoded. */
+package io.muster.protocol;

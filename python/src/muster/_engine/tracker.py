@@ -1,0 +1,289 @@
+"""Ties requests to calls: which call a request makes or resumes, and what its caller is told when it ends."""
+
+from __future__ import annotations
+
+from .._errors import FIRST_UNKNOWN, ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._typing import Any
+from .._wire.frames import Result
+from . import confirmation
+from .abandoned import AbandonedWaits
+from .calls import Call, Calls
+from .closing import Closing
+from .effect import ON_LEASE
+from .program import ProgramOrder
+from .request import WAITS, Identity, Request
+from .settings import Settings
+from .timing import NEVER
+
+USUAL_DEADLINE = 30.0
+# A relay can make these refusals by itself, without seeing the call's record.
+_RELAYS_REFUSALS = (Status.MALFORMED, Status.DENIED)
+
+
+class RequestTracker:
+    def __init__(self, settings: Settings, calls: Calls) -> None:
+        self.program = ProgramOrder(settings.client_name)
+        #: Requests whose callers have yet to be woken.
+        self.finished: list[Request[Any]] = []
+        self.abandoned = AbandonedWaits()
+        #: Whether a caller has been left without the outcome of a call that it may repeat to find out.
+        self.left_in_doubt = False
+        self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
+        self._calls = calls
+        self.closing = Closing(calls, self.abandoned, self._default_deadline)
+
+    def begin(self, request: Request[Any], now: float) -> None:
+        if request.options.wait_limit is not None:
+            request.wait_limit_at = now + request.options.wait_limit
+        try:
+            identity = self._identity_of(request)
+            call = self._resume(request) if identity == "generated" and request.kind in WAITS else None
+            call = call or self._start(request, identity)
+        except (DidNotHappenError, RuntimeError, ValueError) as error:
+            self.finish(request, None, error)
+            return
+        request.call, call.request = call, request
+        request.progress = call.progress
+        request.deadline = self._deadline_of(request, now)
+        self._calls.due_by(request.deadline)
+        if call.result is not None:
+            result, call.result = call.result, None
+            self._calls.add(call)
+            self.answered(call, result)
+
+    def refuse(self, request: Request[Any], status: Status, message: str) -> None:
+        """Answers a request to a client that has ended. It may be the repeat of a call that did happen."""
+        if self.left_in_doubt and request.kind != "ready" and (self.program.name or request.kind in WAITS):
+            message += ", and an earlier copy of this call may have got through"
+            self.finish(request, None, OutcomeUnknownError(status, message))
+        else:
+            self.finish(request, None, DidNotHappenError(status, message))
+
+    def answered(self, call: Call, result: Result) -> None:
+        if call.withdrawing:
+            self._withdrawal_answered(call, result)
+        elif result.status is Status.WITHDRAWN and call.is_named():
+            self._calls.hold(call)  # Another run of this named client has closed. The call is this one's to make again.
+            self._calls.release(call)
+        elif call.confirms is not None:
+            self._confirmed(call, *call.confirms, result)
+        elif result.status is Status.CONFLICT and call.identity == "generated" and not call.restarted:
+            self._restart(call)  # A clone of this process has used the number.
+        elif result.status is Status.WAIT_LIMIT and call.request is not None and _waits_on(call, call.request):
+            self._wait_again(call, call.request, result)
+        elif call.request is not None and confirmation.is_needed(call, result):
+            self._calls.hold(call)
+            call.question = confirmation.question(call, result)
+            call.question.confirms = call, result
+            self._calls.add(call.question)
+        else:
+            self._settle(call, result)
+
+    def give_up(self, request: Request[Any]) -> None:
+        """The caller will never see the request's outcome, even if it has one: so an equal request must get it."""
+        call, request.call = request.call, None
+        if not isinstance(call, Call):
+            return
+        call.request = None
+        resumable = call.identity == "generated" and call.kind in WAITS
+        self.left_in_doubt |= resumable or call.is_named()
+        self.closing.gave_up(call)
+        question, call.question = call.question, None
+        if question is not None and question.confirms is not None:
+            old, question.confirms = question.confirms[1], None
+            self._discard(question)
+            if resumable:
+                self._settle(call, old)
+        if call.result is not None:
+            if call.identity == "program order":
+                self.program.must_repeat(call)
+            elif resumable:
+                self.abandoned.add(call)
+        elif resumable and call.may_have_happened():
+            self.abandoned.add(call)
+        else:
+            self._end(call, None)
+
+    def fail(self, request: Request[Any], why: str) -> None:
+        """An earlier run of a named client may have made a call that this run never sent."""
+        call = request.call
+        if not isinstance(call, Call):  # It has failed with a call that it follows.
+            return
+        what = "connecting" if call.kind == "ready" else call.describe()
+        error: MusterError
+        if call.is_named() or call.may_have_happened():
+            error = OutcomeUnknownError(Status.NO_ANSWER, f"the outcome of {what} is unknown: {why}")
+        else:
+            error = DidNotHappenError(Status.NOT_SENT, f"{what} did not happen: {why}")
+        self.give_up(request)
+        self.finish(request, None, error)
+
+    def close(self, now: float) -> None:
+        """Ends every call but those that could yet take something, which are withdrawn."""
+        for call in list(self._calls.by_request_id.values()):
+            if call.request is not None and (call.question is not None or not call.may_take()):
+                self.fail(call.request, "the client was closed")
+        self.closing.begin(now)
+
+    def unfinished(self) -> list[Request[Any]]:
+        return [call.request for call in self._calls.by_request_id.values() if call.request is not None]
+
+    def finish(self, request: Request[Any], value: Any, error: Exception | None) -> None:
+        request.finish(value, error)
+        self.finished.append(request)
+
+    def _withdrawal_answered(self, call: Call, result: Result) -> None:
+        """The result may be the call's own, if that came first. A named call's withdrawal binds no other run."""
+        call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
+        unconfirmed = call.request is not None and confirmation.is_needed(call, result)
+        self._settle(call, Result(Status.NO_ANSWER, "the client was closed") if unconfirmed else result)
+        self.closing.give_back()
+
+    def _discard(self, call: Call) -> None:
+        """Nobody wants this call of a generated id any more, so it must not be left waiting in its object."""
+        if call.may_take() or (call.may_have_happened() and call.effect == "watch"):
+            self._calls.withdraw(call)
+        else:
+            self._calls.remove(call)
+
+    def _confirmed(self, question: Call, call: Call, old: Result, answer: Result) -> None:
+        self._calls.remove(question)
+        call.question = None
+        result = confirmation.verdict(call, old, answer)
+        if result is None:
+            self._restart(call)
+        else:
+            self._settle(call, result)
+            self._calls.release(call)
+
+    def _wait_again(self, call: Call, request: Request[Any], result: Result) -> None:
+        """A named client's call keeps its recorded outcome, so the request moves on to the next position."""
+        if call.identity == "generated":
+            self._restart(call)
+            return
+        request.call = call.request = None
+        self._end(call, result)
+        self.program.diverged(call.operation)
+        try:
+            following = self._start(request, "program order")
+        except (DidNotHappenError, RuntimeError):
+            self.finish(request, None, _failure(call, result))
+        else:
+            request.call, following.request = following, request
+
+    def _restart(self, call: Call) -> None:
+        self._calls.remove(call)
+        call.forget_identity()
+        if call.request is not None:
+            call.wait_limit_at = call.request.wait_limit_at
+        self._calls.add(call)
+
+    def _settle(self, call: Call, result: Result) -> None:
+        self.closing.answered(call, result)
+        if not result.status and call.progress is not None and call.progress.advance(result.value):
+            return
+        request, call.request = call.request, None
+        call.result = result
+        if request is None:
+            self.abandoned.answered(call)
+        elif result.status:
+            error = _failure(call, result)
+            self.left_in_doubt |= call.is_named() and isinstance(error, OutcomeUnknownError)
+            self.finish(request, None, error)
+        else:
+            self.finish(request, result.value, None)
+            if call.effect == "delete":
+                self.abandoned.deleted(call)
+        self._end(call, result)
+
+    def _end(self, call: Call, result: Result | None) -> None:
+        self._calls.remove(call)
+        if call.kind == "resume":
+            self.program.resumed(result)
+        elif call.identity == "program order":
+            settled = result is not None and _settles(call, result.status)
+            call.found_no_room = result is not None and result.status is Status.NO_ROOM
+            self.program.ended(call, settled)
+            for follower in call.followers:
+                if not settled and follower.request is not None:
+                    self.fail(follower.request, f"it follows {call.describe()}, which has no outcome")
+                elif not follower.prerequisites:
+                    self._calls.release(follower)
+            if settled:
+                call.followers.clear()
+
+    def _resume(self, request: Request[Any]) -> Call | None:
+        call = self.abandoned.take(request.operation)
+        if call is not None and call.is_repeatable():  # Its answer may be on its way from before this request.
+            self._discard(call)
+            return None
+        if call is not None:
+            call.resumed = True
+        return call
+
+    def _start(self, request: Request[Any], identity: Identity) -> Call:
+        if request.kind == "checkpoint":
+            call = self.program.checkpoint(request)
+        elif request.kind == "resume":
+            call = self.program.resume(request)
+        else:
+            call = self.program.number(request) if identity == "program order" else Call(identity, request)
+        call.wait_limit_at = request.wait_limit_at
+        call.result, call.in_doubt = None, False
+        self._calls.add(call)
+        if call.prerequisites:
+            self._calls.hold(call)
+        return call
+
+    def _identity_of(self, request: Request[Any]) -> Identity:
+        if request.identity is not None:
+            return request.identity
+        if request.kind in ("unrecorded", "ready"):
+            return "none"
+        if request.links:
+            self.program.check_chain([link.operation for link in request.links])
+        if request.options.step is not None or request.options.sequence:
+            self.program.require_name("a step key or a sequence number")
+            return "explicit"
+        if self.program.is_for_task(request):
+            if request.links:
+                raise RuntimeError("a task cannot make a chain: write through the task")
+        # The system's objects are outside every namespace, where a named client's records would never be freed.
+        elif self.program.name is not None and not request.system:
+            return "generated" if request.effect in ON_LEASE and self.program.is_blocked(request) else "program order"
+        return "none" if request.kind == "read" else "generated"
+
+    def _deadline_of(self, request: Request[Any], now: float) -> float:
+        options = request.options
+        if options.deadline is not None:
+            return now + options.deadline
+        if options.wait_limit is not None:
+            return now + options.wait_limit + self._default_deadline
+        return NEVER if request.kind == "wait" else now + self._default_deadline
+
+
+def _waits_on(call: Call, request: Request[Any]) -> bool:
+    """Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh."""
+    return request.wait_limit_at == NEVER and not call.links and call.identity in ("generated", "program order")
+
+
+def _failure(call: Call, result: Result) -> MusterError:
+    status, message = result.status, result.value
+    done = 0 if call.progress is None else len(call.progress.results)
+    if status is Status.WAIT_LIMIT and call.current().effect == "named arrival":
+        message += ", and a named party's arrival still counts"
+        return ChainBrokenError(status, message, done + 1) if call.links else OutcomeUnknownError(status, message)
+    if status is Status.DROPPED:
+        return OutcomeUnknownError(Status.NO_NAMESPACE, message)
+    if status >= FIRST_UNKNOWN or call.in_doubt:
+        return OutcomeUnknownError(status, message)
+    if status in _RELAYS_REFUSALS and call.retry:
+        return OutcomeUnknownError(status, f"{message}; an earlier copy of the call may have got through")
+    return ChainBrokenError(status, message, done) if done else DidNotHappenError(status, message)
+
+
+def _settles(call: Call, status: Status) -> bool:
+    """A dropped namespace has no reruns to keep in step with. The calls after a checkpoint depend on its success."""
+    if call.kind == "checkpoint":
+        return status in (Status.OK, Status.DROPPED)
+    return status is Status.DROPPED or (status < FIRST_UNKNOWN and status not in (*_RELAYS_REFUSALS, Status.CONFLICT))

@@ -1,0 +1,11 @@
+package io.muster.replication;
+
+/** What a replica's word is worth, from least to most. The order is part of the protocol between nodes. */
+public enum Trust {
+    /** It is known to have lost data, so it may have forgotten any promise. */
+    LOST,
+    /** Nothing shows that its disk is old, and nothing that it is current. */
+    SUSPECT,
+    /** Its disk is known to hold all that it has promised. */
+    TRUSTED
+}

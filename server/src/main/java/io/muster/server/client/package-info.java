@@ -1,0 +1,2 @@
+/** Joins clients' sockets to relays. */
+package io.muster.server.client;

@@ -1,0 +1,2 @@
+/** Netty's threads, and frames on sockets. */
+package io.muster.server.net;

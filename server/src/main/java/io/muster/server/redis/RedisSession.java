@@ -1,0 +1,289 @@
+package io.muster.server.redis;
+
+import io.muster.objects.redis.RedisError;
+import io.muster.objects.redis.RedisScript;
+import io.muster.objects.redis.Resp;
+import io.muster.objects.redis.Scalars;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one client's commands in order. Calls that are under way together may take effect in any order, so only one
+ * is: it carries all the commands that are next in line for the same slot. Only reads can do better, in {@link ReadWaves}. A client that needs order only
+ * for each key can say so, and then commands on different slots go together.
+ */
+final class RedisSession {
+    private static final int MAX_RUN_COMMANDS = 256;
+    private static final int MAX_RUN_BYTES = 256 << 10;
+
+    private final String clusterId;
+    private final RedisCaller caller;
+    private final Lanes lanes;
+    private final ReadWaves waves;
+    private final ConnectionCommands connectionCommands;
+    private final Deque<RedisRequest> queue = new ArrayDeque<>();
+    private @Nullable Transaction transaction;
+    private @Nullable AnyCall lastCall;
+    private long queuedBytes;
+    private boolean ordersByKey;
+    private boolean hasQuit;
+
+    RedisSession(RedisPort port, RedisCaller caller, ByteWriter replies, Runnable onAuthenticated) {
+        this.caller = caller;
+        lanes = new Lanes(caller, replies);
+        waves = new ReadWaves(caller);
+        clusterId = port.clusterId();
+        connectionCommands = new ConnectionCommands(port.authenticate(), replies, role -> {
+            caller.actAs(role);
+            lanes.close(); // Their callers have the former role.
+            waves.close();
+            onAuthenticated.run();
+        });
+    }
+
+    void add(RedisRequest request) {
+        queue.add(request);
+        queuedBytes += request.weight;
+    }
+
+    /** Answers or sends off what is next. Returns false if there is nothing that it can do now. */
+    boolean step() {
+        if (lastCall != null && !isBusy()) {
+            hasQuit |= lastCall.wasWithdrawn(); // The commands behind it may count on what it would have got.
+            lastCall = null;
+        }
+        RedisRequest next = queue.peek();
+        if (next == null || isBusy() || hasQuit) {
+            return false;
+        }
+        if (next.step != null && transaction == null && isAuthenticated()) {
+            int apart = ordersByKey ? countOnDifferentSlots() : 0;
+            List<RedisScript.Step> reads = ordersByKey ? List.of() : waves.choose(queue);
+            if (apart > 1) {
+                sendTogether(apart);
+            } else if (!reads.isEmpty()) {
+                waves.run(reads, reply().version(), replies -> replies.forEach(this::answerNext));
+            } else {
+                sendRun(next);
+            }
+            return true;
+        }
+        try {
+            answer(take());
+        } catch (RedisError error) {
+            reply().error(error.reply());
+        }
+        return true;
+    }
+
+    Resp reply() {
+        return connectionCommands.reply();
+    }
+
+    boolean isAuthenticated() {
+        return connectionCommands.isAuthenticated();
+    }
+
+    boolean isIdle() {
+        return queue.isEmpty() && !isBusy();
+    }
+
+    /** Whether the call under way may go unanswered until other clients act. */
+    boolean mayBeWaiting() {
+        return lastCall != null && lastCall.mayWait() && isBusy();
+    }
+
+    /** The client will send no more, and has probably gone. */
+    void withdrawWait() {
+        caller.withdraw();
+    }
+
+    boolean hasQuit() {
+        return hasQuit;
+    }
+
+    long queuedBytes() {
+        return queuedBytes;
+    }
+
+    long heldBytes() {
+        return queuedBytes + lanes.heldBytes() + (transaction == null ? 0 : transaction.weight());
+    }
+
+    void close() {
+        hasQuit = true;
+        caller.close();
+        lanes.close();
+        waves.close();
+    }
+
+    private boolean isBusy() {
+        return caller.isBusy() || lanes.isBusy() || waves.isBusy();
+    }
+
+    private void answerNext(byte[] reply) {
+        take();
+        reply().out().raw(reply);
+    }
+
+    private void answer(RedisRequest request) {
+        switch (request.keyword) {
+            case "quit" -> {
+                reply().ok();
+                hasQuit = true;
+            }
+            // An HTTP request, which a web page can make a browser send here with commands in its body.
+            case "post", "host:" -> hasQuit = true;
+            case "multi" -> begin(request);
+            case "exec" -> send(end(request));
+            case "discard" -> {
+                end(request);
+                reply().ok();
+            }
+            default -> answerOther(request);
+        }
+    }
+
+    private void answerOther(RedisRequest request) {
+        if (transaction != null) {
+            transaction.add(request);
+            reply().status("QUEUED");
+        } else if (request.keyword.equals(AnyCall.KEYWORD)) {
+            connectionCommands.requireAuthentication();
+            lastCall = new AnyCall(request, clusterId);
+            lastCall.send(caller, reply());
+        } else if (request.keyword.equals("muster.order")) {
+            chooseOrder(request);
+        } else {
+            connectionCommands.answer(request);
+        }
+    }
+
+    private void chooseOrder(RedisRequest request) {
+        request.needWords(2, 2);
+        connectionCommands.requireAuthentication();
+        ordersByKey = switch (Scalars.keyword(request.words[1])) {
+            case "key" -> true;
+            case "all" -> false;
+            default -> throw RedisError.syntax();
+        };
+        reply().ok();
+    }
+
+    private void begin(RedisRequest request) {
+        request.needWords(1, 1);
+        connectionCommands.requireAuthentication();
+        if (transaction != null) {
+            throw new RedisError("ERR MULTI calls can not be nested");
+        }
+        transaction = new Transaction();
+        reply().ok();
+    }
+
+    private Transaction end(RedisRequest request) {
+        request.needWords(1, 1);
+        Transaction ended = transaction;
+        if (ended == null) {
+            throw new RedisError(
+                    request.keyword.equals("exec") ? "ERR EXEC without MULTI" : "ERR DISCARD without MULTI");
+        }
+        transaction = null;
+        connectionCommands.requireAuthentication();
+        return ended;
+    }
+
+    private void send(Transaction ended) {
+        List<RedisScript.Step> steps = ended.steps();
+        if (steps.isEmpty()) {
+            reply().array(0);
+            return;
+        }
+        caller.call(new RedisScript(reply().version(), true, steps), RedisScript.METHOD, (status, result) -> {
+            if (status == Status.OK) {
+                reply().array(steps.size());
+                copyReplies(result, reply());
+            } else {
+                reply().error(AnyCall.failure(status, result));
+            }
+        });
+    }
+
+    private void sendRun(RedisRequest first) {
+        List<RedisScript.Step> steps = new ArrayList<>();
+        int weight = 0;
+        for (RedisRequest request : queue) {
+            weight += request.weight;
+            boolean fits = steps.isEmpty() || (steps.size() < MAX_RUN_COMMANDS && weight <= MAX_RUN_BYTES);
+            if (request.step == null || request.slot != first.slot || !fits) {
+                break;
+            }
+            steps.add(request.step);
+        }
+        caller.call(new RedisScript(reply().version(), false, steps), RedisScript.METHOD, (status, result) -> {
+            if (status == Status.OK) {
+                for (long ran = copyReplies(result, reply()); ran > 0; ran--) {
+                    take();
+                }
+                return;
+            }
+            for (int left = steps.size(); left > 0; left--) {
+                take();
+                reply().error(AnyCall.failure(status, result));
+            }
+        });
+    }
+
+    private int countOnDifferentSlots() {
+        Set<Integer> slots = new HashSet<>();
+        int weight = 0;
+        for (RedisRequest request : queue) {
+            weight += request.weight;
+            if (request.step == null
+                    || slots.size() == Lanes.MAX
+                    || weight > MAX_RUN_BYTES
+                    || !slots.add(request.slot)) {
+                break;
+            }
+        }
+        return slots.size();
+    }
+
+    private void sendTogether(int count) {
+        for (int i = 0; i < count; i++) {
+            Lanes.Lane lane = lanes.add();
+            Resp reply = new Resp(lane.reply(), reply().version());
+            RedisScript script = new RedisScript(reply.version(), false, List.of(Objects.requireNonNull(take().step)));
+            lane.caller().call(script, RedisScript.METHOD, (status, result) -> {
+                if (status == Status.OK) {
+                    copyReplies(result, reply);
+                } else {
+                    reply.error(AnyCall.failure(status, result));
+                }
+                lane.done().run();
+            });
+        }
+    }
+
+    /** Returns how many commands ran. */
+    private static long copyReplies(ByteReader result, Resp reply) {
+        List<?> parts = (List<?>) Objects.requireNonNull(Values.read(result));
+        reply.out().raw((byte[]) parts.getLast());
+        return (Long) parts.getFirst();
+    }
+
+    private RedisRequest take() {
+        RedisRequest request = queue.remove();
+        queuedBytes -= request.weight;
+        return request;
+    }
+}

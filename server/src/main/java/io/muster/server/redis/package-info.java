@@ -1,0 +1,2 @@
+/** The Redis port. */
+package io.muster.server.redis;

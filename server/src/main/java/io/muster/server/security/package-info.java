@@ -1,0 +1,2 @@
+/** TLS, certificates and tokens. */
+package io.muster.server.security;

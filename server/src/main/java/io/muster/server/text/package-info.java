@@ -1,0 +1,2 @@
+/** Values as text and JSON. */
+package io.muster.server.text;

@@ -1,4 +1,0 @@
-package io.muster.state;
-
-/** A busy object, with an estimate of the calls that it got. */
-public record HotObject(long namespace, String type, String name, long calls) {}

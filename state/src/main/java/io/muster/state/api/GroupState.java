@@ -1,0 +1,177 @@
+package io.muster.state.api;
+
+import io.muster.protocol.ByteReader;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Room;
+import io.muster.state.records.Envelope;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one group replicates: objects, call records, waiters and namespaces. It is deterministic: the same
+ * {@link #advance}, {@link #apply} and {@link #splitOff} calls give the same answers and digest, whether or not the
+ * state was restored from a snapshot on the way. One thread owns it. No call's bytes can make it throw.
+ */
+public interface GroupState {
+    /** The first slot owned, which is the group's id. */
+    int start();
+
+    /** The first slot past those owned. */
+    int end();
+
+    /** Comes before each {@link #advance}: the entry's room, or null for an entry of version 1. */
+    void allow(@Nullable Room room);
+
+    /**
+     * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number
+     * of idle clients.
+     *
+     * @param elapsedMillis how long the group has had a primary since the last advance
+     * @param clusterTime the primary's reading of the clock that stamps come from
+     */
+    void advance(long elapsedMillis, long clusterTime, Replies replies);
+
+    /** Group time until {@link #advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
+    long millisUntilDue();
+
+    /** The highest cluster time that {@link #advance} has been given. */
+    long clusterTime();
+
+    /** Runs a committed call at most once. With {@code full}, a call that could add data is refused. */
+    void apply(Envelope call, boolean full, Replies replies);
+
+    /** What became of a combined call. Unless it ran, nothing has changed and no member has been answered. */
+    enum Combined {
+        RAN,
+        /** It may run if it comes again. */
+        PUT_OFF,
+        /** A member has run before, or may not run. */
+        NOT_NEW,
+        /** The object refused the total, or there is no room for it. */
+        REFUSED
+    }
+
+    /**
+     * Runs calls of one object as one, if all are new. Each gets its own record and answer.
+     *
+     * @param members the calls without their arguments
+     * @param total what their {@link io.muster.objects.core.Partial} wrote
+     */
+    Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies);
+
+    /** The same for a log of version 1, in which the first member is a merge of the total. Returns whether it ran. */
+    boolean applyFold(List<Envelope> members, boolean full, Replies replies);
+
+    /** A hint that the first {@code count} of these calls come next. It changes nothing. */
+    default void prefetch(Envelope[] calls, int count) {}
+
+    /** Runs a call that {@code CallView.isRead()}. It changes nothing. */
+    void read(Envelope call, Replies replies);
+
+    /**
+     * Answers a retry from its record, or points its wait at the new return address, and changes nothing that is
+     * replicated. Returns false if the call has to go through the log.
+     */
+    boolean answerRetry(Envelope call, Replies replies);
+
+    /**
+     * Has waiting calls of deployed types run, changing nothing, and returns their outcomes for the log, if any are ready.
+     *
+     * @param term in which this replica is the primary, or 0 if it is not
+     * @param room a call whose outcome would not fit this fails with {@code FULL}
+     * @param whenReady run on the node's thread when it is worth asking again
+     */
+    default byte @Nullable [] proposeOutcomes(long term, Room room, Runnable whenReady) {
+        return null;
+    }
+
+    /**
+     * For the primary, every {@code WaitLeases.RENEW_EVERY_MILLIS}: the arguments of the {@code WaitLeases.LAPSE_METHOD} calls
+     * that it should log. It changes nothing that is replicated.
+     *
+     * @param renewAll for a new primary, which has not been hearing from the clients
+     */
+    List<List<?>> checkLeases(boolean renewAll);
+
+    /** Some of the named clients that hold much, and others at the next call. It changes nothing that is replicated. */
+    List<ResultHolder> nextHolders();
+
+    /** For the primary: the batches of tasks that need its help. It changes nothing. */
+    List<LooseEnd> looseEnds();
+
+    /** Applies what a primary's {@link #proposeOutcomes} returned, once it is committed. */
+    default void applyOutcomes(ByteReader rounds, Replies replies) {}
+
+    /** Gives up the slots from {@code slot} on, with their objects, records and waiters. No snapshot may be open. */
+    GroupState splitOff(int slot);
+
+    /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
+    default boolean isPausedFor(long backup) {
+        return false;
+    }
+
+    /** Whether a restore has begun and not finished, so that the group takes no calls. */
+    boolean isRestoring();
+
+    /** Opens a snapshot of the state as it is now, in about constant time. Only one may be open. */
+    Snapshot freeze();
+
+    /** An estimate of the heap held, in constant time. */
+    long bytes();
+
+    Charges charges();
+
+    long objectCount();
+
+    long waiterCount();
+
+    /** The few busiest objects since this was last asked, busiest first. It is a sample, and not replicated. */
+    List<HotObject> takeHottest();
+
+    /** For each namespace, the rounds that have ended since this was last called. */
+    List<RoundSummary> takeRounds();
+
+    /**
+     * The bytes that count toward a {@link Room}'s ceiling.
+     *
+     * @param putOff what the calls that this replica has put off would have added; it is not replicated
+     */
+    record Charges(long total, long putOff) {}
+
+    /** The state at one instant, written out a little at a time between calls. */
+    interface Snapshot {
+        /** The next chunk, made in well under a millisecond, or null after the last, which closes the snapshot. */
+        byte @Nullable [] nextChunk();
+
+        /** Once closed by its last chunk: a hash that is equal on replicas frozen at the same point. */
+        long digest();
+
+        /** An estimate of the heap that it keeps alive beside the state, because calls have changed what it has yet to write. */
+        long keptBytes();
+
+        /** Closes the snapshot early. */
+        void abandon();
+    }
+
+    /** Rebuilds a state from a snapshot's chunks, in order. Throws {@link MalformedException} on other bytes. */
+    interface Restorer {
+        void add(byte[] chunk);
+
+        /** An estimate of the heap that the state holds so far. */
+        long bytes();
+
+        GroupState finish();
+    }
+
+    /** Makes states that know a set of object types. */
+    interface Factory {
+        GroupState empty(int start, int end);
+
+        Restorer restorer();
+
+        /** The deployed types that these states have found not to be deterministic, since this was last asked. */
+        default List<Objection> takeObjections() {
+            return List.of();
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.muster.state.apply;
+
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.apply.RoomAccount.Purpose;
+import io.muster.state.core.Replies;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.ResultPool;
+import io.muster.state.table.CopyOnWrite;
+import io.muster.state.types.TypeTable;
+import io.muster.state.types.UserObject;
+import io.muster.state.types.UserType;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a call to its object, making or deleting that if need be. How the call ended is left in the host. */
+final class Dispatcher {
+    private static final int NEW_OBJECT_BYTES = 200;
+
+    private final TypeTable types;
+    private final CopyOnWrite snapshots;
+    private final ObjectHost host;
+    private final HotSampler sampler;
+    private final UserCalls userCalls;
+
+    Dispatcher(TypeTable types, CopyOnWrite snapshots, ObjectHost host, HotSampler sampler, UserCalls userCalls) {
+        this.userCalls = userCalls;
+        this.types = types;
+        this.snapshots = snapshots;
+        this.host = host;
+        this.sampler = sampler;
+    }
+
+    /** Runs a call that has skipped the log. One of a deployed type is returned instead, to be run elsewhere. */
+    UserCalls.@Nullable Read read(@Nullable NamespaceState space, CallView call, long key) {
+        if (RedisCall.handles(call)) {
+            new RedisCall(this, host, space, key, false, Replies.NONE).read(call, snapshots);
+            return null;
+        }
+        try {
+            TypeTable.Method method = types.methodOf(call);
+            if (method.effect() != Effect.READS) {
+                throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
+            }
+            StoredObject object = space == null ? null : find(space, key, call, method.type());
+            StoredObject target = object == null ? create(call, method) : object;
+            if (method.type() instanceof UserType code) {
+                return new UserCalls.Read(code, ((UserObject) target.live).state(), method.name());
+            }
+            host.read(target, method.name(), call);
+        } catch (Refusal refusal) {
+            host.complete(refusal.result());
+        }
+        return null;
+    }
+
+    /** Runs a committed call. Returns false, having done nothing, if there is no room for it. */
+    boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
+        if (RedisCall.handles(call)) {
+            new RedisCall(this, host, space, key, full, replies).run(call);
+            return true;
+        }
+        try {
+            TypeTable.Method method = types.methodOf(call);
+            StoredObject found = find(space, key, call, method.type());
+            host.account.admit(purposeOf(call, method, found));
+            if (method.deletes()) {
+                delete(space, key, found, call, replies);
+            } else if (method.effect() == Effect.READS && !(method.type() instanceof UserType)) {
+                host.read(found == null ? create(call, method) : found, method.name(), call);
+                checkResult(space.clients.results);
+            } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
+                return false;
+            } else {
+                StoredObject object = found == null ? create(call, method) : found;
+                host.account.reserveData(found == null ? NEW_OBJECT_BYTES + object.name.length : 0);
+                host.update(space, key, object, method.name(), call, replies);
+                if (found == null) {
+                    space.objects.add(key, object);
+                } else {
+                    space.objects.reweigh(key, object);
+                }
+                if (method.type() instanceof UserType) {
+                    userCalls.queued(space.generation, object);
+                }
+            }
+        } catch (Refusal refusal) {
+            if (host.account.wasShort()) {
+                space.clients.results.forgetUnheld();
+                host.letGo();
+                return false;
+            }
+            host.complete(refusal.result());
+        }
+        return true;
+    }
+
+    private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
+        // The commands of a Redis call have no identity, and cannot be put off once the first has run.
+        if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
+            return Purpose.UNCHECKED;
+        }
+        if (method.alwaysHasRoom() && method.effect() == Effect.GROWS) {
+            return Purpose.CHECKPOINT;
+        }
+        return method.deletes() || method.alwaysHasRoom() || (method.effect() == Effect.SHRINKS && found != null)
+                ? Purpose.FREEING
+                : Purpose.ORDINARY;
+    }
+
+    /** A read has changed nothing, so it can still be refused once the size of its result is known. */
+    private void checkResult(ResultPool results) {
+        if (host.ending() == ObjectHost.Ending.BYTES
+                && host.result().length > CallRecord.MAX_PACKED
+                && host.account.isChecking()
+                && results.intern(host.result()).holders == 0) {
+            host.account.checkResult(host.result().length);
+        }
+    }
+
+    static String needsIdentity(CallView call) {
+        return "this call of '" + call.method() + "' needs a client id and a sequence number";
+    }
+
+    private void delete(NamespaceState space, long key, @Nullable StoredObject object, CallView call, Replies replies) {
+        if (call.argumentsLength() > 0) {
+            throw new Refusal(Status.BAD_ARGUMENT, "'delete' takes no arguments");
+        }
+        if (object != null && object.live.outlivesDeletion()) {
+            host.update(space, key, object, "delete", call, replies);
+            space.objects.reweigh(key, object);
+            return;
+        }
+        if (object != null) {
+            host.delete(space, key, object, replies);
+        }
+        host.complete(Values.result(object != null));
+    }
+
+    private @Nullable StoredObject find(NamespaceState space, long key, CallView call, ObjectType wanted) {
+        StoredObject object = space.objectOf(call, key);
+        if (object == null) {
+            return null;
+        }
+        ObjectType actual = object.live.type();
+        if (actual != wanted && !actual.name().equals(wanted.name())) {
+            throw new Refusal(
+                    Status.WRONG_TYPE, "'" + call.name() + "' is a " + actual.name() + ", not a " + wanted.name());
+        }
+        sampler.count(space.generation, object);
+        return object;
+    }
+
+    private StoredObject create(CallView call, TypeTable.Method method) {
+        StoredObject object = new StoredObject(call.name().toArray(), host.create(method.type()));
+        snapshots.markNew(object);
+        return object;
+    }
+}

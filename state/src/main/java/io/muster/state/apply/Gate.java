@@ -1,0 +1,197 @@
+package io.muster.state.apply;
+
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.PackedLongs;
+import io.muster.protocol.Status;
+import io.muster.state.core.SnapshotFormat;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps calls out of a group: for a moment while a backup is taken, or until a restore is whole. It is replicated, and
+ * each of its changes can be repeated or come late.
+ */
+public final class Gate {
+    /** The directory's list of members, which belongs to the cluster and not to its data. */
+    public static final String CLUSTER_TYPE = "$cluster";
+
+    private static final long MAX_PAUSE_MILLIS = 2000;
+    private static final int EARLIER_PAUSES_KEPT = 16;
+    private static final byte[] PAUSED = Status.LATER.result("a backup is being taken");
+    private static final String UNFINISHED =
+            "the cluster is being restored; if that was interrupted, run `muster restore` again";
+
+    /** How far a restore has come. */
+    enum Stage {
+        NONE,
+        BEGUN,
+        LOADING,
+        FINISHED
+    }
+
+    /** A pause is not recorded like a call, so a late copy of an earlier one is known by its id. */
+    private final LongArrayList earlierPauseIds = new LongArrayList();
+
+    private long pauseId;
+    /** In group time, or 0 once the pause is over. */
+    private long pausedUntil;
+
+    private boolean resumedInTime;
+    private Stage stage = Stage.NONE;
+    private String backup = "";
+    private long attempt;
+    private long lastBatch;
+    /** The start of a batch that is too large for one call. */
+    private byte[] fragments = {};
+
+    boolean isClosed() {
+        return pausedUntil != 0 || isRestoring();
+    }
+
+    /** Why a closed gate turns the call back, or null if it may pass. */
+    byte @Nullable [] refusal(CallView call) {
+        boolean range = RangeMethods.handles(call);
+        String method = call.method().toString();
+        if (call.type().toString().equals(CLUSTER_TYPE)) {
+            return null;
+        }
+        if (!isRestoring()) {
+            return call.isRead() || (range && (method.equals("pause") || method.equals("resume"))) ? null : PAUSED;
+        }
+        if (range && method.startsWith("restore")) {
+            return null;
+        }
+        // A copy of a change could still run later, so its caller cannot be told that it did not happen.
+        return (call.isRead() || method.equals("pause") ? Status.FAILED : Status.LATER).result(UNFINISHED);
+    }
+
+    long millisUntilDue(long now) {
+        return pausedUntil == 0 ? Long.MAX_VALUE : Math.max(0, pausedUntil - now);
+    }
+
+    /** Ends a pause whose backup has gone away, and returns whether the gate is open. */
+    boolean opensBy(long now) {
+        if (now >= pausedUntil) {
+            pausedUntil = 0;
+        }
+        return !isClosed();
+    }
+
+    boolean isPausedFor(long id) {
+        return pausedUntil != 0 && pauseId == id;
+    }
+
+    void pause(long id, long now) {
+        if (id != pauseId && !earlierPauseIds.contains(id)) {
+            require(pausedUntil == 0, "another backup is being taken");
+            earlierPauseIds.add(0, pauseId);
+            earlierPauseIds.size(Math.min(earlierPauseIds.size(), EARLIER_PAUSES_KEPT));
+            pauseId = id;
+            pausedUntil = now + MAX_PAUSE_MILLIS;
+            resumedInTime = false;
+        }
+    }
+
+    /** Returns whether the pause lasted until it was asked to end. */
+    boolean resume(long id) {
+        if (isPausedFor(id)) {
+            pausedUntil = 0;
+            resumedInTime = true;
+        }
+        return pauseId == id && resumedInTime;
+    }
+
+    Map<String, Object> describeRestore() {
+        return Map.of("stage", stage.name(), "backup", backup, "attempt", attempt);
+    }
+
+    /** A later attempt takes over from an earlier one, which can then neither load nor finish. */
+    void beginRestore(long newAttempt, String ofBackup, boolean empty) {
+        if (newAttempt == attempt && isRestoring()) {
+            return;
+        }
+        require(isRestoring() || (stage == Stage.NONE && empty), "the cluster is not empty");
+        require(!isRestoring() || backup.equals(ofBackup), "the cluster holds part of another backup");
+        require(newAttempt > attempt, "another restore has taken over");
+        stage = isRestoring() ? stage : Stage.BEGUN;
+        backup = ofBackup;
+        attempt = newAttempt;
+        lastBatch = 0;
+        fragments = new byte[0];
+    }
+
+    void load(long ofAttempt, long number, byte[] bytes, boolean complete, Consumer<byte[]> loader) {
+        require(ofAttempt == attempt && isRestoring(), "another restore has taken over");
+        if (number > lastBatch) {
+            require(number == lastBatch + 1, "a batch is missing");
+            stage = Stage.LOADING;
+            byte[] batch = new ByteWriter(fragments.length + bytes.length)
+                    .raw(fragments)
+                    .raw(bytes)
+                    .array();
+            if (complete) {
+                loader.accept(batch);
+            }
+            fragments = complete ? new byte[0] : batch;
+            lastBatch = number;
+        }
+    }
+
+    void finishRestore(long ofAttempt) {
+        require(ofAttempt == attempt && stage != Stage.NONE, "another restore has taken over");
+        stage = Stage.FINISHED;
+    }
+
+    void cancelRestore(long ofAttempt) {
+        if (ofAttempt == attempt && stage == Stage.BEGUN) {
+            stage = Stage.NONE;
+        }
+    }
+
+    Gate copy() {
+        ByteWriter out = new ByteWriter();
+        write(out);
+        return read(new ByteReader(out.array(), 1, out.size() - 1));
+    }
+
+    void write(ByteWriter out) {
+        out.u8(SnapshotFormat.GATE).signed(pauseId).varint(pausedUntil).bool(resumedInTime);
+        out.text(stage.name()).text(backup).signed(attempt).varint(lastBatch).blob(fragments);
+        PackedLongs.write(out, earlierPauseIds.toLongArray());
+    }
+
+    public static Gate read(ByteReader in) {
+        Gate gate = new Gate();
+        gate.pauseId = in.signed();
+        gate.pausedUntil = SnapshotFormat.readNumber(in);
+        gate.resumedInTime = in.bool();
+        String stage = in.text();
+        gate.stage = Arrays.stream(Stage.values())
+                .filter(each -> each.name().equals(stage))
+                .findFirst()
+                .orElseThrow(() -> new MalformedException("a restore is at an unknown stage"));
+        gate.backup = in.text();
+        gate.attempt = in.signed();
+        gate.lastBatch = in.varint();
+        gate.fragments = in.blob();
+        gate.earlierPauseIds.addElements(0, PackedLongs.read(in));
+        return gate;
+    }
+
+    boolean isRestoring() {
+        return stage == Stage.BEGUN || stage == Stage.LOADING;
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new Refusal(Status.FAILED, otherwise);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.muster.state.apply;
+
+import io.muster.objects.values.CommonResults;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.core.Replies;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.records.Envelope;
+import io.muster.state.records.PositionNumbers;
+import io.muster.state.records.Refusals;
+import io.muster.state.records.SharedNumbers;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Recognises and answers the calls that have run before, or might have. It changes nothing that is replicated. */
+final class KnownCalls {
+    private final GroupNamespaces namespaces;
+    private final RoomAccount account;
+    private final CallRecord record = new CallRecord();
+
+    KnownCalls(GroupNamespaces namespaces, RoomAccount account) {
+        this.account = account;
+        this.namespaces = namespaces;
+    }
+
+    boolean include(@Nullable Client client, Envelope envelope) {
+        return findRecord(client, envelope) != null || refusal(client, envelope) != null;
+    }
+
+    /** Returns false, having done nothing, for a new call. */
+    boolean answer(@Nullable Client client, Envelope envelope, Replies replies) {
+        Client holder = findRecord(client, envelope);
+        if (holder != null) {
+            answerCopy(holder, envelope, replies);
+            return true;
+        }
+        byte[] refusal = refusal(client, envelope);
+        if (refusal != null) {
+            envelope.answer(refusal, replies);
+        }
+        return refusal != null;
+    }
+
+    /** The same for a call in the log, whose relay is first told if the client did not know that it was a copy. */
+    boolean answerLogged(@Nullable Client client, Envelope envelope, Replies replies) {
+        if (!include(client, envelope)) {
+            return false;
+        }
+        if (!envelope.call().isRetry()) {
+            replies.repeated(envelope.origin(), envelope.tag());
+        }
+        return answer(client, envelope, replies);
+    }
+
+    /** Tells the relays of the members that came as first copies, and hold up a combined call by having run. */
+    void reportRepeats(Clients clients, List<Envelope> members, Replies replies) {
+        for (Envelope member : members) {
+            if (!member.call().isRetry() && include(clients.find(member), member)) {
+                replies.repeated(member.origin(), member.tag());
+            }
+        }
+    }
+
+    /** The waiter that the call has become, if it is parked and can be withdrawn. */
+    @Nullable
+    Waiter waiterOf(@Nullable Client client, Envelope envelope) {
+        // An arrival may count for good, so its withdrawal only joins the wait.
+        boolean parked = !Arrivals.include(envelope.call())
+                && findRecord(client, envelope) != null
+                && record.form == CallRecord.PARKED
+                && record.fingerprint == envelope.fingerprint();
+        return parked ? findWaiter(envelope, record.value) : null;
+    }
+
+    /** The client that has the call's record, which is then in {@link #record}. */
+    private @Nullable Client findRecord(@Nullable Client client, Envelope envelope) {
+        if (client != null && client.findRecord(envelope.sequence(), record) && !isVacatedBy(envelope)) {
+            return client;
+        }
+        if (client != null && client.isPositional() && PositionNumbers.findLastEqualRead(client, envelope, record)) {
+            return client;
+        }
+        Clients others = clientsOfOtherKinds(envelope.call());
+        Client holder = others == null || outlivedUpgrade(others, envelope.call())
+                ? null
+                : SharedNumbers.findRecord(others, envelope, record);
+        return holder == null || isVacatedBy(envelope) ? null : holder;
+    }
+
+    /** Whether the record that was just found says that this call was withdrawn, and may run afresh. */
+    private boolean isVacatedBy(Envelope envelope) {
+        return Withdrawals.isVacated(record) && record.fingerprint == envelope.fingerprint();
+    }
+
+    /** The answer to a call that has no record and must not run, or null if it may. */
+    private byte @Nullable [] refusal(@Nullable Client client, Envelope envelope) {
+        CallView call = envelope.call();
+        if (client != null && client.hasPassed(call)) {
+            return client.hasFloorOnlyFrom(call) ? CommonResults.NULL : Refusals.belowFloor(call, client);
+        }
+        if (call.kind() == CallHeader.GENERATED
+                && call.stamp() < namespaces.clocks.horizon
+                && (client == null || !client.findRecord(envelope.sequence(), record))) {
+            return Status.EXPIRED.result(Refusals.describe(call) + " is too old to tell whether it ran");
+        }
+        if (client != null && client.wentPast(call.floor())) {
+            return Status.EXPIRED.result(
+                    Refusals.describe(call) + " follows a checkpoint that another run went past without "
+                            + "saving it: every run must save its checkpoints at the same places");
+        }
+        Clients others = clientsOfOtherKinds(call);
+        if (others != null && outlivedUpgrade(others, call)) {
+            return Status.EXPIRED.result("client '" + call.client() + "' began its work under release 0.1.0, which "
+                    + "numbered calls in another way: start the work again in a new namespace");
+        }
+        return others == null ? null : SharedNumbers.refusal(others, envelope, record);
+    }
+
+    /** Older logs are replayed as they ran, when such a worker went on until a call was in doubt. */
+    private boolean outlivedUpgrade(Clients clients, CallView call) {
+        return SharedNumbers.isRerunOfVersion1(clients, call) && !account.isBeforeVersion3();
+    }
+
+    private @Nullable Clients clientsOfOtherKinds(CallView call) {
+        NamespaceState space = SharedNumbers.concern(call) ? namespaces.find(call.namespace()) : null;
+        return space == null ? null : space.clients;
+    }
+
+    /** Answers with the record that was just found, or leaves the copy's address with the wait. */
+    private void answerCopy(Client client, Envelope copy, Replies replies) {
+        boolean parked = record.form == CallRecord.PARKED;
+        Waiter waiter = parked ? findWaiter(copy, record.value) : null;
+        if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
+            copy.answer(
+                    Status.CONFLICT.result(Refusals.describe(copy.call()) + " was already a different call"), replies);
+        } else if (waiter != null) {
+            waiter.attach(copy.origin(), copy.tag(), replies);
+        } else {
+            record.answer(copy, client.results, LeaseReplay.of(copy.call(), replies));
+        }
+    }
+
+    private @Nullable Waiter findWaiter(Envelope envelope, long number) {
+        NamespaceState space =
+                Objects.requireNonNull(namespaces.find(envelope.call().namespace()));
+        StoredObject object = space.objectOf(envelope.call(), envelope.objectKey());
+        return object == null || object.waits == null ? null : object.waits.find(number);
+    }
+}

@@ -1,0 +1,474 @@
+package io.muster.state.apply;
+
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Context;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.state.compat.LegacyEntryBudget;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Replies;
+import io.muster.state.namespace.Alarm;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
+import io.muster.state.namespace.Waits;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Envelope;
+import io.muster.state.table.CopyOnWrite;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs objects' code, one method or alarm at a time, and is all that they see of the group. Whatever exception that
+ * code throws becomes the call's result; an Error is left to halt the node.
+ */
+final class ObjectHost implements Invocation {
+    /** How the last method ended. */
+    enum Ending {
+        NOT_YET,
+        LONG,
+        BYTES,
+        PARKED
+    }
+
+    private static final byte[] NO_BYTES = {};
+    private static final int LARGE_RESULT_BYTES = 64 << 10;
+    private static final long NOT_PARKED = -1;
+    private static final int RELEASED_TOGETHER = 64;
+
+    final LegacyEntryBudget budget = new LegacyEntryBudget();
+    final RoomAccount account;
+
+    private final GroupClocks clocks;
+    private final CopyOnWrite snapshots;
+    private final ByteReader arguments = new ByteReader(NO_BYTES);
+    private final CallRecord scratch = new CallRecord();
+    private final Prefetcher prefetcher = new Prefetcher();
+
+    // Storing a pointer in an old object is costly under G1, so these are stored only when they differ, and the
+    // ending is told from flags.
+    private @Nullable NamespaceState space;
+    private @Nullable StoredObject object;
+    private Replies replies = Replies.NONE;
+    private String method = "";
+    private byte[] result = NO_BYTES;
+
+    private long key;
+    private boolean mayChange;
+    private boolean hasValue;
+    private boolean hasResult;
+    private long value;
+    private long parkedAs;
+    /** The arguments of the combined call that the next update stands for, until it runs. */
+    private @Nullable ByteReader combined;
+
+    private int callsInOne = 1;
+    private boolean timerChanged;
+    private long timerTime;
+    private boolean changedOutsideCalls;
+
+    ObjectHost(GroupClocks clocks, CopyOnWrite snapshots) {
+        this.clocks = clocks;
+        this.snapshots = snapshots;
+        account = new RoomAccount(clocks);
+    }
+
+    Ending ending() {
+        if (hasValue || hasResult) {
+            return hasResult ? Ending.BYTES : Ending.LONG;
+        }
+        return parkedAs == NOT_PARKED ? Ending.NOT_YET : Ending.PARKED;
+    }
+
+    long value() {
+        return value;
+    }
+
+    byte[] result() {
+        return result;
+    }
+
+    /** Runs a method that only reads, or throws {@link Refusal}. */
+    void read(StoredObject target, String name, CallView call) {
+        mayChange = false;
+        invoke(target, name, call);
+    }
+
+    /** Runs a method that may change the object, or throws {@link Refusal}. */
+    void update(NamespaceState in, long targetKey, StoredObject target, String name, CallView call, Replies to) {
+        enter(in, targetKey, target, to);
+        budget.onChange();
+        ByteReader total = combined;
+        if (total == null) {
+            invoke(target, name, call);
+        } else {
+            combined = null;
+            arguments.wrap(total.array(), total.position(), total.remaining());
+            invoke(target, Combiner.METHOD);
+        }
+        applyTimer();
+    }
+
+    /** Has the next update run a combined call in place of its own, which is the first member. */
+    void combineNext(ByteReader total, int members) {
+        combined = total;
+        callsInOne = members;
+    }
+
+    /** Returns whether the combined call reached its object. */
+    boolean endCombined() {
+        boolean reached = combined == null;
+        combined = null;
+        callsInOne = 1;
+        return reached;
+    }
+
+    /** A combined call that parks has taken a number for each member. */
+    void parkNextMember() {
+        if (ending() == Ending.PARKED) {
+            parkedAs++;
+        }
+    }
+
+    boolean hasFailed() {
+        return hasResult && result[0] != Status.OK.code();
+    }
+
+    /** Makes a waiter of the call that the last method parked. */
+    Waiter addWaiter(@Nullable Client client, Envelope call) {
+        long limit = call.call().waitLimitMillis();
+        Waits waits = space().room.open(key, object());
+        if (waits.waiterCount() == 0) {
+            waits.since = clocks.clusterTime;
+        }
+        Waiter waiter = new Waiter(
+                waits, parkedAs, limit < 0 ? GroupClocks.NEVER : clocks.now + limit, client, call.sequence());
+        space().room.add(waiter);
+        if (client != null) {
+            client.waits++;
+        }
+        return waiter;
+    }
+
+    /** Ends a wait whose limit has passed, if the object agrees, or runs the object's timer. */
+    void ring(NamespaceState in, Alarm alarm, Replies to) {
+        StoredObject target = alarm.waits.object;
+        enter(in, alarm.waits.key, target, to);
+        parkedAs = NOT_PARKED;
+        if (alarm instanceof Waiter) {
+            in.room.silence(alarm);
+            if (withdraws(target, alarm.number)) {
+                wake(alarm.number, Status.WAIT_LIMIT.result("the wait limit passed"));
+            }
+        } else {
+            in.room.remove(alarm);
+            runTimer(target);
+            changedOutsideCalls = true;
+        }
+        applyTimer();
+        in.objects.reweigh(key, target);
+    }
+
+    /** Changes an object outside any call. */
+    void change(NamespaceState in, long targetKey, StoredObject target, Replies to, Consumer<Context> change) {
+        enter(in, targetKey, target, to);
+        parkedAs = NOT_PARKED;
+        change.accept(this);
+        changedOutsideCalls = true;
+        applyTimer();
+        in.objects.reweigh(key, target);
+    }
+
+    /** Whether a timer has rung or {@link #change} has run since this was last asked. */
+    boolean takeChangedOutsideCalls() {
+        boolean was = changedOutsideCalls;
+        changedOutsideCalls = false;
+        return was;
+    }
+
+    LiveObject create(ObjectType type) {
+        LiveObject created = type.create();
+        created.startAbove(clocks.retiredNumber);
+        return created;
+    }
+
+    void delete(NamespaceState in, long targetKey, StoredObject target, Replies to) {
+        enter(in, targetKey, target, to);
+        wakeAll(Status.DELETED.result("the object was deleted"));
+        wakeAt(-1);
+        applyTimer();
+        if (!isVersion1()) {
+            clocks.retire(target.live.highestNumber());
+        }
+        snapshots.onRemoved(target.weight);
+        in.objects.remove(targetKey, target);
+        letGo();
+    }
+
+    /** Whether an entry of version 1 put off the rest of its calls here. */
+    boolean hasSpentLegacyBudget() {
+        return isVersion1() && budget.isSpent();
+    }
+
+    /** Once a call has been answered: a large result may be a copy that nothing else holds. */
+    void releaseResult() {
+        if (result.length >= LARGE_RESULT_BYTES) {
+            result = NO_BYTES;
+        }
+    }
+
+    /** Drops the pointers kept from the last call, so that what was deleted can be collected. */
+    void letGo() {
+        space = null;
+        object = null;
+        result = NO_BYTES;
+    }
+
+    @Override
+    public String method() {
+        return method;
+    }
+
+    @Override
+    public ByteReader arguments() {
+        return arguments;
+    }
+
+    @Override
+    public void complete(byte[] newResult) {
+        byte[] checked = withinLimit(newResult);
+        if (result != checked) {
+            result = checked;
+        }
+        hasResult = true;
+    }
+
+    @Override
+    public void complete(long newValue) {
+        value = newValue;
+        hasValue = true;
+        hasResult = false;
+    }
+
+    @Override
+    public void reserveFootprint(long bytes) {
+        account.reserveFootprint(bytes);
+    }
+
+    @Override
+    public void requireFree(long bytes) {
+        account.requireFree(bytes);
+    }
+
+    @Override
+    public boolean isVersion1() {
+        return account.isVersion1();
+    }
+
+    @Override
+    public boolean isBeforeVersion3() {
+        return account.isBeforeVersion3();
+    }
+
+    @Override
+    public boolean isStaged() {
+        return account.drawsOnReserved();
+    }
+
+    @Override
+    public void grew(long bytes) {
+        budget.spend(bytes);
+    }
+
+    @Override
+    public long park() {
+        requireMayChange();
+        parkedAs = clocks.nextNumber;
+        clocks.nextNumber += callsInOne;
+        return parkedAs;
+    }
+
+    @Override
+    public long now() {
+        return clocks.now;
+    }
+
+    @Override
+    public void wake(long number, byte[] wakeResult) {
+        requireMayChange();
+        if (number == parkedAs) {
+            complete(wakeResult);
+            return;
+        }
+        Waits waits = object().waits;
+        Waiter waiter = waits == null ? null : waits.find(number);
+        if (waiter != null) {
+            space().room.remove(waiter);
+            byte[] answer = withinLimit(wakeResult);
+            record(waiter, answer);
+            waiter.answer(answer, replies);
+        }
+    }
+
+    @Override
+    public void wakeAll(byte[] wakeResult) {
+        requireMayChange();
+        Waits waits = object().waits;
+        if (waits == null) {
+            return;
+        }
+        byte[] answer = withinLimit(wakeResult);
+        List<Waiter> waiters = space().room.removeWaiters(waits);
+        // The log has decided, so the relays can be at work while the records are brought up to date.
+        waiters.forEach(waiter -> waiter.answer(answer, replies));
+        if (waiters.size() > RELEASED_TOGETHER) {
+            replies.hurry();
+        }
+        for (int from = 0; from < waiters.size(); from += RELEASED_TOGETHER) {
+            List<Waiter> some = waiters.subList(from, Math.min(from + RELEASED_TOGETHER, waiters.size()));
+            prefetcher.fetchClientsOf(some);
+            for (Waiter waiter : some) {
+                space().room.silence(waiter);
+                record(waiter, answer);
+            }
+        }
+    }
+
+    @Override
+    public void wakeAt(long time) {
+        requireMayChange();
+        timerChanged = true;
+        // Never at once, or a timer that sets itself again could keep the group from doing anything else.
+        timerTime = time < 0 ? GroupClocks.NEVER : Math.max(time, clocks.now + 1);
+    }
+
+    @Override
+    public void roundEnded() {
+        space().roundTimes().endCycle(key, object().waits, clocks.clusterTime);
+    }
+
+    @Override
+    public void roundEnded(long millis) {
+        space().roundTimes().add(millis, clocks.clusterTime);
+    }
+
+    private void enter(NamespaceState in, long targetKey, StoredObject target, Replies to) {
+        snapshots.beforeChange(in.generation, target);
+        if (space != in || replies != to) {
+            space = in;
+            replies = to;
+        }
+        if (object != target) {
+            object = target;
+        }
+        key = targetKey;
+        mayChange = true;
+        timerChanged = false;
+    }
+
+    private void invoke(StoredObject target, String name, CallView call) {
+        arguments.wrap(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        invoke(target, name);
+    }
+
+    private void invoke(StoredObject target, String name) {
+        if (!method.equals(name)) {
+            method = name;
+        }
+        hasValue = hasResult = false;
+        parkedAs = NOT_PARKED;
+        try {
+            target.live.apply(this);
+        } catch (Refusal refusal) {
+            throw refusal;
+        } catch (MalformedException e) {
+            throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + name + "': " + e.getMessage());
+        } catch (RuntimeException e) {
+            // Not its message, which the JVM leaves out once code is compiled, and so differs between replicas.
+            throw new Refusal(
+                    Status.FAILED, "'" + name + "' threw " + e.getClass().getName());
+        } finally {
+            arguments.release();
+        }
+        if (ending() == Ending.NOT_YET) {
+            throw new Refusal(Status.FAILED, "'" + name + "' neither completed its call nor parked it");
+        }
+    }
+
+    private boolean withdraws(StoredObject target, long number) {
+        try {
+            return target.live.withdraw(number, this);
+        } catch (RuntimeException e) {
+            wake(
+                    number,
+                    Status.FAILED.result("withdrawing threw " + e.getClass().getName()));
+            return false;
+        }
+    }
+
+    private void runTimer(StoredObject target) {
+        try {
+            target.live.onTime(this);
+        } catch (RuntimeException e) {
+            // There is no caller to tell, and stopping would stop every replica, again on each replay.
+            timerChanged = false;
+        }
+    }
+
+    private void record(Waiter waiter, byte[] answer) {
+        if (waiter.client != null) {
+            space().clients.released(waiter.client, waiter.sequence, answer, scratch);
+        } else {
+            Staging.onAnswer(space(), snapshots, waiter, answer);
+        }
+    }
+
+    /** Done after the object's code has returned, so that a refused call sets no timer. */
+    private void applyTimer() {
+        if (!timerChanged) {
+            return;
+        }
+        Waits waits = object().waits;
+        Alarm timer = waits == null ? null : waits.timer;
+        if (timer != null && timer.time == timerTime) {
+            return;
+        }
+        if (timer != null) {
+            space().room.remove(timer);
+        }
+        if (timerTime != GroupClocks.NEVER) {
+            space().room.add(new Alarm(space().room.open(key, object()), clocks.nextNumber++, timerTime));
+        }
+    }
+
+    private void requireMayChange() {
+        if (!mayChange) {
+            throw new Refusal(Status.FAILED, "'" + method + "' only reads, so it cannot wait, wake or set a timer");
+        }
+    }
+
+    private NamespaceState space() {
+        return Objects.requireNonNull(space);
+    }
+
+    private StoredObject object() {
+        return Objects.requireNonNull(object);
+    }
+
+    private static byte[] withinLimit(byte[] result) {
+        return result.length <= Limits.MAX_PAYLOAD_BYTES
+                ? result
+                : Status.TOO_LARGE.result(
+                        "a result of " + result.length + " bytes is over the limit of " + Limits.MAX_PAYLOAD_BYTES);
+    }
+}

@@ -1,0 +1,97 @@
+package io.muster.state.apply;
+
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.types.Deployments;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The methods of {@code $range} behind an operator's commands. Each can be repeated, and gives a map that holds the
+ * group's {@code end}.
+ *
+ * <ul>
+ *   <li>{@code types} (a read): {@code types}, a list of what is deployed.
+ *   <li>{@code deploy VERSION JAR METHODS}, where METHODS maps each type to a map of its methods' kinds.
+ *   <li>{@code $fence TYPE VERSION METHOD}.
+ *   <li>{@code pause ID}, and {@code resume ID}, whose {@code held} says that the pause had not run out.
+ *   <li>{@code restore-status} (a read): {@code empty}, {@code stage}, {@code backup} and {@code attempt}.
+ *   <li>{@code restore-begin ATTEMPT BACKUP}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE}, {@code restore-finish
+ *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
+ * </ul>
+ */
+record OperatorMethods(Deployments deployments, UserCalls userCalls, Gate gate, PieceLoader loader, boolean version1) {
+    byte[] run(CallView call, boolean full) {
+        String method = call.method().toString();
+        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        Map<String, Object> result = new TreeMap<>(Map.of("end", loader.end()));
+        try {
+            if (call.isRead()) {
+                read(method, result);
+            } else {
+                change(method, in, full, result);
+            }
+            return Values.result(result);
+        } catch (Refusal refusal) {
+            return refusal.result();
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+        }
+    }
+
+    private void read(String method, Map<String, Object> result) {
+        switch (method) {
+            case "types" -> result.put("types", deployments.describe());
+            case "restore-status" -> {
+                result.putAll(gate.describeRestore());
+                result.put("empty", loader.isEmpty());
+            }
+            default -> throw noSuchMethod(method);
+        }
+    }
+
+    private void change(String method, ByteReader in, boolean full, Map<String, Object> result) {
+        switch (method) {
+            case "deploy" -> {
+                deployments.deploy(number(in), next(in, byte[].class), next(in, Map.class), version1);
+                userCalls.forgetWhatIsDue();
+            }
+            case "$fence" -> {
+                deployments.fence(next(in, String.class), number(in), next(in, String.class));
+                userCalls.forgetWhatIsDue();
+            }
+            case "pause" -> gate.pause(number(in), loader.namespaces().clocks.now);
+            case "resume" -> result.put("held", gate.resume(number(in)));
+            case "restore-begin" -> gate.beginRestore(number(in), next(in, String.class), loader.isEmpty());
+            case "restore-load" -> {
+                if (full) {
+                    throw new Refusal(Status.FULL, "a node is short of memory or disk: add nodes, and restore again");
+                }
+                gate.load(number(in), number(in), next(in, byte[].class), next(in, Boolean.class), loader::load);
+            }
+            case "restore-finish" -> gate.finishRestore(number(in));
+            case "restore-cancel" -> gate.cancelRestore(number(in));
+            default -> throw noSuchMethod(method);
+        }
+    }
+
+    private static Refusal noSuchMethod(String method) {
+        return new Refusal(Status.NO_SUCH_METHOD, "type '$range' has no method '" + method + "'");
+    }
+
+    private static long number(ByteReader in) {
+        return next(in, Long.class);
+    }
+
+    private static <T> T next(ByteReader in, Class<T> kind) {
+        Object value = Values.read(in);
+        if (value == null || !kind.isInstance(value)) {
+            throw new MalformedException("expected " + kind.getSimpleName());
+        }
+        return kind.cast(value);
+    }
+}

@@ -1,0 +1,185 @@
+package io.muster.state.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.Context;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.MalformedException;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.core.SnapshotFormat;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.table.SharedResult;
+import io.muster.state.types.TypeTable;
+import io.muster.state.types.UserObject;
+import io.muster.state.types.UserType;
+import java.util.Objects;
+
+/** Adds an {@code Unpacker}'s pieces to a group. Loading them all again, after an interruption, gives the same data. */
+public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces namespaces, ObjectHost host) {
+    /** The form of a record whose result an earlier piece has taken to the same slot. */
+    public static final int SENT_BEFORE = CallRecord.PARKED + 1;
+
+    /** Whether the group holds nothing that a restore could collide with. */
+    boolean isEmpty() {
+        long userObjects = start == Slots.DIRECTORY ? 1 : 0;
+        if (namespaces.objectCount() > userObjects || !types.deployments.isEmpty()) {
+            return false;
+        }
+        boolean[] used = {false};
+        for (NamespaceState space : namespaces.all()) {
+            space.objects.forEach(
+                    (object, _) -> used[0] |= !object.live.type().name().equals(Gate.CLUSTER_TYPE));
+            space.clients.table.forEach((client, _) -> used[0] |= !client.isGenerated());
+        }
+        return !used[0];
+    }
+
+    void load(byte[] batch) {
+        ByteReader piece = new ByteReader(batch);
+        try {
+            for (ByteReader in = new ByteReader(batch); in.hasMore(); ) {
+                int slot = in.upTo(Slots.DIRECTORY);
+                int slots = in.upTo(Slots.COUNT);
+                int length = in.count();
+                piece.wrap(batch, in.skip(length), length);
+                if (slot < end && slot + slots > start) {
+                    load(slot, piece);
+                }
+            }
+        } catch (MalformedException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new MalformedException("loading threw " + e.getClass().getName());
+        } finally {
+            host.letGo();
+        }
+    }
+
+    private void load(int slot, ByteReader in) {
+        int tag = in.u8();
+        if (tag == SnapshotFormat.HEADER) {
+            in.varint();
+            in.varint();
+            GroupNamespaces source = new GroupNamespaces(new GroupClocks(1));
+            source.restore(in);
+            namespaces.inherit(source);
+        } else if (tag == SnapshotFormat.RETIRED_NUMBER) {
+            namespaces.clocks.retire(SnapshotFormat.readNumber(in));
+        } else if (tag == SnapshotFormat.TYPE) {
+            types.deployments.install(UserType.read(in));
+        } else {
+            long generation = SnapshotFormat.readNumber(in);
+            if (namespaces.refusal(generation) != null) {
+                return; // Its drop had begun, and the directory will finish it.
+            }
+            NamespaceState space = namespaces.change(generation);
+            if (tag == SnapshotFormat.OBJECT) {
+                loadObject(space, slot, in);
+            } else {
+                loadClient(space, slot, tag, in);
+            }
+        }
+    }
+
+    private void loadObject(NamespaceState space, int slot, ByteReader in) {
+        byte[] typeName = in.blob();
+        byte[] name = in.blob();
+        long key = slot == Slots.DIRECTORY
+                ? Slots.keyIn(slot, name, 0, name.length)
+                : Slots.keyOfName(name, 0, name.length);
+        SnapshotFormat.require(start <= Slots.ofKey(key) && Slots.ofKey(key) < end, "an object is in the wrong slot");
+        StoredObject found = space.objects.find(key, name, 0, name.length);
+        boolean first = in.bool();
+        if (first) {
+            if (found != null) {
+                host.delete(space, key, found, Replies.NONE);
+            }
+            ObjectType type = types.named(typeName, 0, typeName.length);
+            if (type == null) {
+                throw new MalformedException("there is no type '" + new String(typeName, UTF_8) + "'");
+            }
+            found = new StoredObject(name, type.create());
+            namespaces.snapshots.markNew(found);
+            space.objects.add(key, found);
+        }
+        StoredObject object = Objects.requireNonNull(found);
+        int length = in.count();
+        ByteReader part = new ByteReader(in.array(), in.skip(length), length);
+        boolean last = in.bool();
+        host.change(space, key, object, Replies.NONE, context -> {
+            if (first || length > 0) {
+                object.live.restore(part);
+            }
+            if (last) {
+                settle(object.live, in, context);
+            }
+        });
+        if (last && object.live instanceof UserObject own && own.isBlank()) {
+            host.delete(space, key, object, Replies.NONE);
+        }
+    }
+
+    /** Moves a whole object on to this group's clock, and withdraws the calls that were waiting on it. */
+    private static void settle(LiveObject object, ByteReader in, Context context) {
+        long timer = in.signed();
+        long shift = context.now() - in.varint();
+        if (timer >= 0) {
+            object.shiftTimes(shift);
+            context.wakeAt(Math.max(0, timer + shift));
+        }
+        if (object instanceof UserObject own) {
+            own.forgetCalls();
+            return;
+        }
+        for (int left = in.count(); left > 0; left--) {
+            object.withdraw(in.varint(), context);
+        }
+    }
+
+    private void loadClient(NamespaceState space, int slot, int tag, ByteReader in) {
+        Clients clients = space.clients;
+        int kind = in.upTo(CallHeader.LAST_KIND);
+        byte[] name = in.blob();
+        Client client = clients.find(kind, name);
+        if (client == null) {
+            client = Client.of(kind, name, clients.results);
+            clients.add(client);
+        }
+        namespaces.snapshots.beforeChange(space.generation, client);
+        long number = SnapshotFormat.readNumber(in);
+        CallRecord record = new CallRecord();
+        if (tag == SnapshotFormat.CLIENT) {
+            client.raiseFloor(number);
+            if (client.isPositional()) {
+                client.stamp = Math.max(client.stamp, SnapshotFormat.readNumber(in));
+            }
+        } else if (client.mayHold(number) && !client.findRecord(number, record)) {
+            record.sequence = number;
+            record.fingerprint = in.i64();
+            record.slot = Math.max(slot, start);
+            int form = in.u8();
+            if (form == SENT_BEFORE) {
+                SharedResult result = clients.results.onlyOneWith(in.i64());
+                SnapshotFormat.require(result != null, "a record's result has not been loaded");
+                record.set(CallRecord.SHARED, clients.results.hold(Objects.requireNonNull(result)));
+            } else if (form == CallRecord.SHARED) {
+                record.setResult(in.blob(), clients.results);
+            } else {
+                SnapshotFormat.require(form < CallRecord.SHARED, "a record has an unknown form");
+                record.readValue(form, in);
+            }
+            client.addRecord(record);
+        }
+        clients.table.reweigh(client.key, client);
+    }
+}

@@ -1,0 +1,227 @@
+package io.muster.state.apply;
+
+import io.muster.objects.values.Footprint;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Room;
+import io.muster.state.records.ResultPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks each call against its log entry's {@link Room}. A call that adds no more than about its own size has been paid
+ * for by its place in the log, which a node bounds. What it adds beyond that is charged, and must fit under the ceiling.
+ * Every replica must decide alike, so nothing here may depend on a node's heap or caches.
+ */
+final class RoomAccount {
+    /** What a call is for, which decides how much of the room it may use. */
+    enum Purpose {
+        ORDINARY,
+        /** It may free room, so it may go past the reserve, which a burst of other calls can overdraw. */
+        FREEING,
+        /** It is a named client's only way to free its results, so it may go furthest. */
+        CHECKPOINT,
+        /** It cannot be stopped, or must run for the cluster to be emptied. */
+        UNCHECKED
+    }
+
+    /** What a call may add for each of its own bytes without being charged. */
+    private static final int PREPAID_PER_BYTE = 2;
+
+    /** And beside that, enough for a record and a map's entry. */
+    private static final int PREPAID_PER_CALL = 128;
+
+    private static final int RESERVE_SHARES = 8;
+
+    /** Larger checkpoints leave some room for those that add no more than this. */
+    private static final int SMALL_CHECKPOINT_BYTES = 4 << 10;
+
+    private final GroupClocks clocks;
+
+    /** Null while an entry of version 1 is applied, which knew only whether a node was full. */
+    private @Nullable Room room = Room.UNLIMITED;
+
+    private long putOffBytes;
+
+    // The call in hand. Its purpose is kept as flags, since storing a pointer in an old object is costly under G1.
+    private boolean checked;
+    private boolean freeing;
+    private boolean checkpoint;
+    private boolean overQuota;
+    private boolean named;
+    private long prepaid;
+    private long reserved;
+    private long data;
+    private long records;
+    private boolean wasShort;
+    private boolean wasPutOff;
+
+    RoomAccount(GroupClocks clocks) {
+        this.clocks = clocks;
+    }
+
+    void allow(@Nullable Room entryRoom) {
+        room = entryRoom;
+    }
+
+    boolean isVersion1() {
+        return room == null;
+    }
+
+    boolean isBeforeVersion3() {
+        return room == null || room.version2();
+    }
+
+    /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */
+    boolean refusesRestore(boolean full) {
+        return room == null ? full : room.diskLow() || room.forRecords() <= 0;
+    }
+
+    /** The sum of what the calls that were put off would have been charged. It is not replicated. */
+    long putOffBytes() {
+        return putOffBytes;
+    }
+
+    /** Starts a call, whose record takes so many bytes. Nothing is checked until it has a purpose. */
+    void begin(CallView call, boolean inNamespaceOverQuota, long recordBytes) {
+        checked = false;
+        overQuota = inNamespaceOverQuota;
+        named = call.kind() != CallHeader.GENERATED;
+        prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
+        data = reserved = 0;
+        records = recordBytes;
+    }
+
+    /** The call that was begun is a combined one, whose members are alike. */
+    void standFor(int members, int totalBytes) {
+        prepaid = prepaid * members + PREPAID_PER_BYTE * (long) totalBytes;
+    }
+
+    /** The call that was begun is a staged write, which may add this much however little room is left. */
+    void drawOn(long reservedBytes) {
+        reserved = reservedBytes;
+        prepaid += reservedBytes;
+    }
+
+    boolean drawsOnReserved() {
+        return reserved > 0;
+    }
+
+    /** Throws {@link Refusal} if there is no room even for the call's record. */
+    void admit(Purpose purpose) {
+        checked = purpose != Purpose.UNCHECKED;
+        freeing = purpose == Purpose.FREEING;
+        checkpoint = purpose == Purpose.CHECKPOINT;
+        check(0, 0);
+    }
+
+    boolean isChecking() {
+        return room != null && checked;
+    }
+
+    /** Throws {@link Refusal} if objects may not grow by so much. */
+    void reserveData(long bytes) {
+        reserveFootprint(Footprint.atMost(bytes));
+    }
+
+    void reserveFootprint(long bytes) {
+        if (bytes > 0) {
+            check(bytes, 0);
+            data += bytes;
+        }
+    }
+
+    /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
+    void requireFree(long bytes) {
+        if (bytes > 0 && room != null && checked && !fits(room, data + bytes, data + bytes + records)) {
+            throw shortage();
+        }
+    }
+
+    /** Throws {@link Refusal} if a new result of this length may not be recorded. */
+    void checkResult(int length) {
+        check(0, costOfResult(length));
+    }
+
+    void addResult(int length) {
+        records += costOfResult(length);
+    }
+
+    /** Charges the call that has run. */
+    void settle() {
+        if (room != null) {
+            clocks.charged += Math.max(0, data + records - prepaid);
+        }
+        cancel();
+    }
+
+    /** For calls of deployed types, whose primary has already checked them against the room. */
+    void chargeOutcomes(long charge, long putOff) {
+        clocks.charged += charge;
+        putOffBytes += putOff;
+    }
+
+    /** Ends a call that did not run. */
+    void cancel() {
+        checked = false;
+        prepaid = reserved = data = records = 0;
+        wasShort = wasPutOff = false;
+    }
+
+    /** Whether the call's {@link Refusal} came from here. */
+    boolean wasShort() {
+        return wasShort;
+    }
+
+    /** Whether the call that was short of room may find it when it comes again. */
+    boolean wasPutOff() {
+        return wasPutOff;
+    }
+
+    private void check(long moreData, long moreRecords) {
+        Room limits = room;
+        if (limits == null || !checked) {
+            return;
+        }
+        long total = data + moreData + records + moreRecords;
+        if (reserved > 0 && total <= reserved) {
+            return;
+        }
+        long charge = total - prepaid;
+        if (!fits(limits, data + moreData, total)) {
+            throw shortage();
+        }
+        // A node that is past its reserve grants nothing, so calls that free room would wait for ever.
+        boolean needsGrant = !checkpoint && (!freeing || data + moreData > 0);
+        if (charge > 0 && needsGrant && charge > limits.ceiling() - clocks.charged) {
+            wasPutOff = true;
+            putOffBytes += charge;
+            throw shortage();
+        }
+    }
+
+    private boolean fits(Room limits, long allData, long total) {
+        long reserve = Math.max(0, limits.forRecords() - limits.forData());
+        if (checkpoint) {
+            return total <= limits.forRecords() + (allData <= SMALL_CHECKPOINT_BYTES ? 2 * reserve : reserve);
+        }
+        if (freeing) {
+            // An unnamed client's records go by themselves, so its calls can always empty a node.
+            return total <= limits.forRecords() + (allData == 0 ? reserve / 2 : 0) || (!named && allData == 0);
+        }
+        return total <= limits.forRecords() - reserve / RESERVE_SHARES
+                && (allData == 0 || allData <= limits.forData())
+                && !(overQuota && (named || allData > 0));
+    }
+
+    private Refusal shortage() {
+        wasShort = true;
+        return new Refusal(Status.FULL, "there is no room");
+    }
+
+    private static long costOfResult(int length) {
+        return ResultPool.OVERHEAD_BYTES + Footprint.atMost(length);
+    }
+}

@@ -1,0 +1,216 @@
+package io.muster.state.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.Context;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a batch's writes to the objects of one slot, which nobody sees until they are applied. It is an object in that
+ * slot, so splits, snapshots, backups, quotas and drops treat it like any other.
+ */
+public final class StagedWrites implements LiveObject {
+    public static final DeclaredType TYPE = new DeclaredType("$staged", StagedWrites::new, Map.of());
+
+    /** Its batch is normally applied within milliseconds. After this long, its set is asked whether it ever will be. */
+    static final long PATIENCE_MILLIS = 2000;
+
+    private static final int BYTES_PER_WRITE = 256;
+    private static final int MAX_FAILURE_CHARS = 250;
+
+    /** Tells this copy from one that a late call stages again after this one has been applied. */
+    long ticket;
+
+    byte[] set = {};
+    long worker;
+    long batch;
+    long turn;
+    boolean overdue;
+
+    /** Null for those that have been made. */
+    private final List<@Nullable Write> writes = new ArrayList<>();
+
+    /** The places of the writes that are waiting in a deployed type's object, by their numbers there. */
+    private final Map<Long, Integer> running = new HashMap<>();
+
+    private @Nullable String failure;
+    private long bytes;
+
+    /**
+     * A call with no identity.
+     *
+     * @param total whether its arguments are those of a combined call
+     * @param room what has been reserved for it
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Write(boolean total, long room, byte[] call) {
+        /** Reads what {@link Staging#beginWrite} began. */
+        static Write read(ByteReader in) {
+            boolean total = in.bool();
+            long growth = in.natural();
+            int length = in.i32();
+            int offset = in.skip(length);
+            ByteWriter header = new ByteWriter();
+            CallHeader.generated(header, 0, CallHeader.DEFAULT_NAMESPACE, 0, 0, 0, 1, 0, 0);
+            ByteWriter call = new ByteWriter(header.size() + length).raw(header.array(), 0, header.size());
+            Write write = new Write(
+                    total,
+                    BYTES_PER_WRITE + Math.max(growth, length),
+                    call.raw(in.array(), offset, length).array());
+            write.view();
+            return write;
+        }
+
+        CallView view() {
+            return new CallView().wrap(call, 0, call.length);
+        }
+
+        long bytes() {
+            return Math.max(room, Footprint.ofArray(call.length));
+        }
+    }
+
+    void add(@Nullable Write write) {
+        writes.add(write);
+        bytes += write == null ? 0 : write.bytes();
+    }
+
+    int size() {
+        return writes.size();
+    }
+
+    /** The write at this place, if it has yet to be begun. */
+    @Nullable
+    Write pending(int place) {
+        return running.containsValue(place) ? null : writes.get(place);
+    }
+
+    void began(int place, long waiter) {
+        running.put(waiter, place);
+    }
+
+    boolean isRunning() {
+        return !running.isEmpty();
+    }
+
+    boolean awaits(long waiter) {
+        return running.containsKey(waiter);
+    }
+
+    void answered(long waiter, byte[] result) {
+        ended(running.remove(waiter), result);
+    }
+
+    void ended(int place, byte[] result) {
+        Write write = writes.set(place, null);
+        if (write == null) {
+            return;
+        }
+        bytes -= write.bytes();
+        if (result[0] != Status.OK.code() && failure == null) {
+            CallView call = write.view();
+            String why = result[0] == Status.WAIT_LIMIT.code()
+                    ? "a task's writes cannot wait"
+                    : new String(result, 1, result.length - 1, UTF_8);
+            failure = "a task's write to " + call.type() + " '"
+                    + cut(call.name().toString(), 60) + "' was refused: " + why;
+            failure = cut(failure, MAX_FAILURE_CHARS);
+        }
+    }
+
+    private static String cut(String text, int most) {
+        return text.codePointCount(0, text.length()) <= most
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, most)) + "...";
+    }
+
+    /** Why a write was refused. Those behind it are never made. */
+    @Nullable
+    String failure() {
+        return failure;
+    }
+
+    @Override
+    public ObjectType type() {
+        return TYPE;
+    }
+
+    @Override
+    public void apply(Invocation call) {
+        throw TYPE.noSuchMethod(call);
+    }
+
+    /** It keeps a timer, by which it is found. */
+    @Override
+    public void onTime(Context context) {
+        overdue = true;
+        context.wakeAt(context.now() + (1L << 32));
+    }
+
+    /** A restore has dropped the calls that were waiting in objects, so they are made again. */
+    @Override
+    public void shiftTimes(long millis) {
+        running.clear();
+    }
+
+    @Override
+    public Saved save() {
+        ByteWriter head = new ByteWriter()
+                .varint(ticket)
+                .blob(set)
+                .i64(worker)
+                .varint(batch)
+                .varint(turn);
+        head.bool(overdue).text(failure == null ? "" : failure).varint(running.size());
+        new TreeMap<>(running).forEach((waiter, place) -> head.varint(waiter).varint(place));
+        List<@Nullable Write> saved = new ArrayList<>(writes);
+        return out -> {
+            out.raw(head.toArray()).varint(saved.size());
+            for (Write write : saved) {
+                out.bool(write != null);
+                if (write != null) {
+                    out.bool(write.total).varint(write.room).blob(write.call);
+                }
+            }
+            return false;
+        };
+    }
+
+    @Override
+    public void restore(ByteReader in) {
+        ticket = in.varint();
+        set = in.blob();
+        worker = in.i64();
+        batch = in.varint();
+        turn = in.varint();
+        overdue = in.bool();
+        String saved = in.text();
+        failure = saved.isEmpty() ? null : saved;
+        for (int left = in.count(); left > 0; left--) {
+            running.put(in.varint(), in.natural());
+        }
+        for (int left = in.count(); left > 0; left--) {
+            add(in.bool() ? new Write(in.bool(), in.varint(), in.blob()) : null);
+        }
+    }
+
+    @Override
+    public long bytes() {
+        return 240 + set.length + 8L * writes.size() + bytes;
+    }
+}

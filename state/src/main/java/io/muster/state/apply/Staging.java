@@ -1,0 +1,289 @@
+package io.muster.state.apply;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Partial;
+import io.muster.objects.tasks.TaskSet;
+import io.muster.objects.values.CommonResults;
+import io.muster.objects.values.Footprint;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.api.LooseEnd;
+import io.muster.state.apply.StagedWrites.Write;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
+import io.muster.state.namespace.Waits;
+import io.muster.state.records.Envelope;
+import io.muster.state.table.CopyOnWrite;
+import io.muster.state.types.TypeTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The methods of {@code $range} that hold a batch of tasks' writes unseen, and make or drop them once its set has
+ * decided. Each acts on one piece of the batch, in the call's slot and namespace, and can be repeated or come late.
+ *
+ * <ul>
+ *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
+ *       commit names, so its writes can never be made.
+ *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, or why one was refused.
+ *   <li>{@code discard-staged BATCH TURN}: null.
+ * </ul>
+ */
+public final class Staging {
+    public static final String STAGE = "stage";
+    public static final String APPLY = "apply-staged";
+    public static final String DISCARD = "discard-staged";
+
+    private static final byte[] STAGE_BYTES = STAGE.getBytes(UTF_8);
+    private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
+    private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
+    private static final byte[] NOT_YET = Status.LATER.result("the writes are waiting for room or for their type");
+    private static final byte[] NO_ROOM =
+            Status.FULL.result("a node is short of memory or disk, so it may not add data");
+    private static final byte[] OVER_QUOTA =
+            Status.FULL.result("the namespace is over its quota, so it may not add data");
+
+    private final TypeTable types;
+    private final GroupNamespaces namespaces;
+    private final ObjectHost host;
+    private final Dispatcher dispatcher;
+
+    /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
+    private boolean foundLooseEnds = true;
+
+    Staging(TypeTable types, GroupNamespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
+        this.types = types;
+        this.namespaces = namespaces;
+        this.host = host;
+        this.dispatcher = dispatcher;
+    }
+
+    /**
+     * Begins one of the writes that follow the arguments of {@code stage}. Its operation fills the section that this returns.
+     *
+     * @param total whether its arguments are what a {@link Partial} wrote
+     * @param growth what it may add to its object, if that is more than its size
+     */
+    public static int beginWrite(ByteWriter out, boolean total, int growth) {
+        return out.bool(total).varint(growth).beginSection();
+    }
+
+    static boolean handles(CallView call) {
+        return RangeMethods.handles(call)
+                && (call.method().is(STAGE_BYTES)
+                        || call.method().is(APPLY_BYTES)
+                        || call.method().is(DISCARD_BYTES));
+    }
+
+    byte[] run(Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
+        byte[] refusal = namespaces.refusal(call.namespace());
+        if (refusal != null) {
+            return refusal;
+        }
+        NamespaceState space = namespaces.change(call.namespace());
+        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        Arguments arguments = new Arguments("staging", in);
+        try {
+            long batch = arguments.integer("BATCH");
+            long turn = arguments.integer("TURN");
+            String piece = Long.toHexString(batch) + "/" + turn;
+            byte[] name = Slots.nameIn(Slots.ofKey(envelope.objectKey()), piece);
+            long key = Slots.keyOfName(name, 0, name.length);
+            StoredObject found = space.objects.find(key, name, 0, name.length);
+            StagedWrites staged = found != null && found.live instanceof StagedWrites writes ? writes : null;
+            if (call.method().is(STAGE_BYTES)) {
+                if (found == null) {
+                    staged = read(batch, turn, arguments, in);
+                    reserve(space, call, staged, full);
+                    add(space, key, new StoredObject(name, staged));
+                }
+                return staged == null ? Status.WRONG_TYPE.result("the name is taken") : Values.result(staged.ticket);
+            }
+            if (found == null || staged == null) {
+                return CommonResults.NULL;
+            }
+            if (call.method().is(APPLY_BYTES)) {
+                return staged.ticket == arguments.integer("TICKET")
+                        ? apply(space, key, found, replies)
+                        : CommonResults.NULL;
+            }
+            host.delete(space, key, found, replies);
+            return CommonResults.NULL;
+        } catch (Refusal e) {
+            return host.account.wasPutOff() ? NOT_YET : host.account.wasShort() ? noRoom(space) : e.result();
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result("bad staged writes: " + e.getMessage());
+        } finally {
+            host.account.cancel();
+            host.letGo();
+        }
+    }
+
+    private static StagedWrites read(long batch, long turn, Arguments arguments, ByteReader in) {
+        StagedWrites staged = new StagedWrites();
+        staged.batch = batch;
+        staged.turn = turn;
+        staged.set = arguments.bytes("SET");
+        staged.worker = arguments.integer("WORKER");
+        while (in.hasMore()) {
+            staged.add(Write.read(in));
+        }
+        return staged;
+    }
+
+    private void reserve(NamespaceState space, CallView call, StagedWrites staged, boolean full) {
+        long room = 0;
+        for (int place = 0; place < staged.size(); place++) {
+            room += Footprint.atMost(
+                    Objects.requireNonNull(staged.pending(place)).room());
+        }
+        if (full || space.overQuota) {
+            throw new Refusal(Status.FULL, messageOf(noRoom(space)));
+        }
+        host.account.begin(call, false, 0);
+        host.account.admit(RoomAccount.Purpose.ORDINARY);
+        host.account.reserveFootprint(room);
+        host.account.settle();
+    }
+
+    private void add(NamespaceState space, long key, StoredObject object) {
+        ((StagedWrites) object.live).ticket = namespaces.clocks.nextNumber++;
+        namespaces.snapshots.markNew(object);
+        space.objects.add(key, object);
+        host.change(
+                space, key, object, Replies.NONE, timer -> timer.wakeAt(timer.now() + StagedWrites.PATIENCE_MILLIS));
+    }
+
+    /** A piece that has failed stays until its set has been told, so that a second driver does not take it for done. */
+    private byte[] apply(NamespaceState space, long key, StoredObject object, Replies replies) {
+        StagedWrites staged = (StagedWrites) object.live;
+        namespaces.snapshots.beforeChange(space.generation, object);
+        boolean putOff = false;
+        for (int place = 0; place < staged.size() && !putOff && staged.failure() == null; place++) {
+            Write write = staged.pending(place);
+            putOff = write != null && !make(space, staged, place, write, replies);
+        }
+        space.objects.reweigh(key, object);
+        if (staged.failure() != null) {
+            return Values.result(staged.failure());
+        }
+        if (putOff || staged.isRunning()) {
+            return NOT_YET;
+        }
+        host.delete(space, key, object, replies);
+        return CommonResults.NULL;
+    }
+
+    /** Returns false, having done nothing, if the replicas have yet to grant it room. */
+    private boolean make(NamespaceState space, StagedWrites staged, int place, Write write, Replies replies) {
+        CallView call = write.view();
+        ByteReader total = write.total() ? argumentsOf(call) : null;
+        boolean ran = dispatch(space, call, total, write.room(), replies);
+        if (ran && total != null && host.hasFailed() && host.result()[0] == Status.OVERFLOW.code()) {
+            ran = dispatch(space, call, collapsed(call), write.room(), replies);
+        }
+        if (!ran && host.account.wasPutOff()) {
+            return false;
+        }
+        host.account.settle();
+        if (ran && host.ending() == ObjectHost.Ending.PARKED) {
+            // A deployed type's method, which ends later. With a wait limit of 0, it cannot stay.
+            Waiter waiter = host.addWaiter(null, new Envelope().wrap(0, 0, 0, write.call(), 0, write.call().length));
+            staged.began(place, waiter.number);
+            host.ring(space, waiter, replies);
+        } else {
+            staged.ended(place, !ran ? noRoom(space) : host.hasFailed() ? host.result() : CommonResults.NULL);
+        }
+        return true;
+    }
+
+    private boolean dispatch(
+            NamespaceState space, CallView call, @Nullable ByteReader total, long room, Replies replies) {
+        host.account.cancel();
+        host.account.begin(call, space.overQuota, 0);
+        host.account.drawOn(2 * Footprint.atMost(room));
+        if (total != null) {
+            host.combineNext(total, 1);
+        }
+        boolean ran = dispatcher.apply(space, call, Slots.keyOf(call), false, replies);
+        host.endCombined();
+        return ran;
+    }
+
+    private ByteReader collapsed(CallView call) {
+        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
+        Partial total = combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        total.collapse();
+        ByteWriter out = new ByteWriter();
+        total.writeTo(out);
+        return new ByteReader(out.array(), 0, out.size());
+    }
+
+    /** A call with no client has stopped waiting. If it was a staged write, that has ended. */
+    static void onAnswer(NamespaceState space, CopyOnWrite snapshots, Waiter waiter, byte[] answer) {
+        int slot = Slots.ofKey(waiter.waits.key);
+        for (Waits waits : space.room.byObject()) {
+            if (Slots.ofKey(waits.key) == slot
+                    && waits.object.live instanceof StagedWrites staged
+                    && staged.awaits(waiter.number)) {
+                snapshots.beforeChange(space.generation, waits.object);
+                staged.answered(waiter.number, answer);
+                space.objects.reweigh(waits.key, waits.object);
+            }
+        }
+    }
+
+    /** Both kinds belong to objects that have timers, and arise only when one rings or is restored. */
+    List<LooseEnd> looseEnds() {
+        List<LooseEnd> found = new ArrayList<>();
+        if (!host.takeChangedOutsideCalls() && !foundLooseEnds) {
+            return found;
+        }
+        for (NamespaceState space : namespaces.all()) {
+            for (Waits waits : space.sealed ? List.<Waits>of() : space.room.byObject()) {
+                if (waits.object.live instanceof TaskSet set) {
+                    set.overdue(namespaces.clocks.now)
+                            .forEach(late -> found.add(new LooseEnd.Unapplied(
+                                    space.generation, waits.object.name, late.batch(), late.receipts())));
+                } else if (waits.object.live instanceof StagedWrites staged && staged.overdue) {
+                    found.add(new LooseEnd.Unsettled(
+                            space.generation,
+                            staged.set,
+                            staged.batch,
+                            staged.worker,
+                            Slots.ofKey(waits.key),
+                            staged.turn));
+                }
+            }
+        }
+        foundLooseEnds = !found.isEmpty();
+        return found;
+    }
+
+    private static ByteReader argumentsOf(CallView call) {
+        return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+    }
+
+    private static byte[] noRoom(NamespaceState space) {
+        return space.overQuota ? OVER_QUOTA : NO_ROOM;
+    }
+
+    private static String messageOf(byte[] result) {
+        return new String(result, 1, result.length - 1, UTF_8);
+    }
+}

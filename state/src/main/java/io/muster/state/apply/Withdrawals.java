@@ -1,0 +1,104 @@
+package io.muster.state.apply;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.core.Replies;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
+import io.muster.state.records.CallRecord;
+import io.muster.state.types.UserObject;
+
+/**
+ * Ends waits that nobody wants any more: their client has said so, or their {@linkplain WaitLeases lease} has lapsed. Only
+ * an unnamed client's own word is final. Otherwise the call's record is vacated, and a later copy runs afresh.
+ */
+record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
+    /** The method of {@code $range} that the primary logs: GENERATION KEY NAME WAITERS. */
+    static final String LAPSE = "$lapse";
+
+    static final byte[] FINAL = Status.WITHDRAWN.result("its client took the call back");
+
+    /** Short enough to lie in the record itself. */
+    static final byte[] VACATED = Status.WITHDRAWN.result("");
+
+    /** A frozen worker may thaw, and its take can only run again while its group remembers it. */
+    private static final long LAPSED_CLIENT_KEPT_MILLIS = 60 * 60 * 1000;
+
+    private static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
+
+    static boolean isVacated(CallRecord record) {
+        return record.form == VACATED.length && record.value == VACATED[0];
+    }
+
+    static boolean isLapse(CallView call) {
+        return RangeMethods.handles(call) && call.method().toString().equals(LAPSE);
+    }
+
+    /** A deployed type may be running its call just now, so that goes on waiting. */
+    void withdraw(NamespaceState space, Waiter waiter, Replies replies) {
+        if (!(waiter.waits.object.live instanceof UserObject)) {
+            boolean unnamed = waiter.client != null && waiter.client.kind() == CallHeader.GENERATED;
+            end(space, waiter, unnamed ? FINAL : VACATED, replies);
+        }
+    }
+
+    byte[] applyLapse(CallView call, Replies replies) {
+        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        try {
+            if (Values.read(in) instanceof Long generation
+                    && Values.read(in) instanceof Long key
+                    && Values.read(in) instanceof byte[] name
+                    && Values.read(in) instanceof long[] numbers) {
+                lapse(generation, key, name, numbers, new AskingAgain(replies));
+                return Values.result(true);
+            }
+            return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "'");
+        } catch (MalformedException e) {
+            return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "': " + e.getMessage());
+        }
+    }
+
+    /** The last goes first, or its turn for a semaphore's permits could come as those before it leave. */
+    private void lapse(long generation, long key, byte[] name, long[] numbers, Replies replies) {
+        if (namespaces.find(generation) == null || namespaces.refusal(generation) != null) {
+            return;
+        }
+        NamespaceState space = namespaces.change(generation);
+        StoredObject object = space.objects.find(key, name, 0, name.length);
+        for (int i = numbers.length - 1; i >= 0 && object != null && object.waits != null; i--) {
+            Waiter waiter = object.waits.find(numbers[i]);
+            if (waiter != null && waiter.client != null) {
+                end(space, waiter, VACATED, replies);
+                waiter.client.touchedAt = namespaces.clocks.now + LAPSED_CLIENT_KEPT_MILLIS;
+            }
+        }
+    }
+
+    private void end(NamespaceState space, Waiter waiter, byte[] result, Replies replies) {
+        StoredObject object = waiter.waits.object;
+        host.change(space, waiter.waits.key, object, replies, context -> {
+            if (object.live.withdraw(waiter.number, context)) {
+                context.wake(waiter.number, result);
+            }
+        });
+    }
+
+    /** A relay that still has a lapsed call sends it again once it hears from the client. */
+    private record AskingAgain(Replies replies) implements Replies {
+        @Override
+        public void send(int origin, long tag, byte[] result) {
+            replies.send(origin, tag, result == VACATED ? LAPSED : result);
+        }
+
+        @Override
+        public void send(int origin, long tag, long value) {
+            replies.send(origin, tag, value);
+        }
+    }
+}

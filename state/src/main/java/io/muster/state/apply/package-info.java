@@ -1,0 +1,2 @@
+/** Decides whether a call runs, and takes it to its object. */
+package io.muster.state.apply;

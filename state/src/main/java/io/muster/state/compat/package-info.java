@@ -1,0 +1,2 @@
+/** What only the logs of earlier releases need. */
+package io.muster.state.compat;

@@ -1,0 +1,67 @@
+package io.muster.state.core;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/** A group's replicated numbers that only rise. */
+public final class GroupClocks {
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /** Far beyond any real time, and small enough that sums of a few cannot overflow. */
+    public static final long MAX_MILLIS = 1L << 60;
+
+    public final long forgetAfterMillis;
+
+    /** How long the group has had a primary. */
+    public long now;
+
+    public long clusterTime;
+
+    /** A call stamped below this may belong to a client that was forgotten. */
+    public long horizon;
+
+    /** The number of the next waiter or timer. */
+    public long nextNumber;
+
+    /** The highest {@link io.muster.objects.core.LiveObject#highestNumber} of any object that has been deleted. */
+    public long retiredNumber;
+
+    /** The bytes that {@code RoomAccount} has charged calls. A snapshot has it in an entry of its own. */
+    public long charged;
+
+    public GroupClocks(long forgetAfterMillis) {
+        this.forgetAfterMillis = forgetAfterMillis;
+    }
+
+    public void advance(long elapsedMillis, long clusterTimeNow) {
+        now = Math.min(now + Math.clamp(elapsedMillis, 0, MAX_MILLIS), MAX_MILLIS);
+        clusterTime = Math.max(clusterTime, clusterTimeNow);
+    }
+
+    public void retire(long number) {
+        retiredNumber = Math.max(retiredNumber, number);
+    }
+
+    public GroupClocks copy() {
+        GroupClocks copy = new GroupClocks(forgetAfterMillis);
+        copy.now = now;
+        copy.clusterTime = clusterTime;
+        copy.horizon = horizon;
+        copy.nextNumber = nextNumber;
+        copy.retiredNumber = retiredNumber;
+        copy.charged = charged;
+        return copy;
+    }
+
+    public void write(ByteWriter out) {
+        out.varint(now).varint(clusterTime).varint(horizon).varint(nextNumber);
+    }
+
+    public void restore(ByteReader in) {
+        now = SnapshotFormat.readNumber(in);
+        clusterTime = SnapshotFormat.readNumber(in);
+        horizon = SnapshotFormat.readNumber(in);
+        nextNumber = SnapshotFormat.readNumber(in);
+        SnapshotFormat.require(now <= MAX_MILLIS, "its clock is out of range");
+    }
+}

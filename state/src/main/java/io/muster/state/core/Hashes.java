@@ -1,0 +1,23 @@
+package io.muster.state.core;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** The hashes behind table keys, fingerprints and digests. Changing one changes the snapshot format. */
+public final class Hashes {
+    private static final Hasher64 HASH = Hashing.xxh3_64();
+
+    /** Keeps zero from being a fixed point of {@link #chain}. */
+    private static final long CHAIN_OFFSET = 0x9E3779B97F4A7C15L;
+
+    private Hashes() {}
+
+    public static long of(byte[] bytes, int offset, int length) {
+        return HASH.hashBytesToLong(bytes, offset, length);
+    }
+
+    public static long chain(long hash, long next) {
+        return HashCommon.murmurHash3((hash + CHAIN_OFFSET) ^ next);
+    }
+}

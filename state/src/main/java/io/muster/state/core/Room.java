@@ -1,0 +1,65 @@
+package io.muster.state.core;
+
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+
+/**
+ * How much memory a group's calls may take. Each replica offers what its node can spare, and the primary writes the
+ * least of the offers into each log entry, so that all replicas refuse the same calls.
+ *
+ * @param ceiling how far the group's count of charged bytes may rise; a call that would pass it is put off
+ * @param forData the most that a call may add to objects; at 0 or below, the node is full
+ * @param forRecords the same for records and results, which may also use a reserve
+ * @param version2 whether it was read from an entry of version 2, whose calls must do what they did then
+ */
+public record Room(long ceiling, long forData, long forRecords, boolean diskLow, boolean version2) {
+    /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
+    public static final int SLIGHT_BYTES = 256;
+
+    private static final long NO_LIMIT = 1L << 61;
+    public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
+
+    public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
+        this(ceiling, forData, forRecords, diskLow, false);
+    }
+
+    public Room asVersion2() {
+        return new Room(ceiling, forData, forRecords, diskLow, true);
+    }
+
+    public boolean isFull() {
+        return diskLow || forData <= 0;
+    }
+
+    /** Whether a deployed type's call may change its object's size by so much, and have a result of this length. */
+    public boolean holds(long growth, int resultLength) {
+        long total = Footprint.atMost(growth + resultLength);
+        return total <= Math.max(SLIGHT_BYTES, forRecords)
+                && Footprint.atMost(growth) <= Math.max(SLIGHT_BYTES, forData);
+    }
+
+    public Room least(Room other) {
+        return new Room(
+                Math.min(ceiling, other.ceiling),
+                Math.min(forData, other.forData),
+                Math.min(forRecords, other.forRecords),
+                diskLow || other.diskLow);
+    }
+
+    public Room withCeiling(long newCeiling) {
+        return new Room(newCeiling, forData, forRecords, diskLow);
+    }
+
+    public Room withoutCeiling() {
+        return withCeiling(NO_LIMIT);
+    }
+
+    public ByteWriter write(ByteWriter out) {
+        return out.varint(ceiling).signed(forData).signed(forRecords).bool(diskLow);
+    }
+
+    public static Room read(ByteReader in) {
+        return new Room(in.varint(), in.signed(), in.signed(), in.bool());
+    }
+}

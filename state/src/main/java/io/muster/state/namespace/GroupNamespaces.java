@@ -1,0 +1,220 @@
+package io.muster.state.namespace;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.IntervalSet;
+import io.muster.state.core.Replies;
+import io.muster.state.core.SnapshotFormat;
+import io.muster.state.table.CopyOnWrite;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group's namespaces, with their totals and the order in which they fall due. Those are brought up to date for the
+ * namespace last changed only when they are asked for or another is changed, so a run of calls pays once.
+ */
+public final class GroupNamespaces {
+    public final GroupClocks clocks;
+    public final CopyOnWrite snapshots;
+
+    private final Long2ObjectOpenHashMap<NamespaceState> byGeneration = new Long2ObjectOpenHashMap<>();
+    private final IntervalSet dropped = new IntervalSet();
+    private final TreeSet<NamespaceState> schedule =
+            new TreeSet<>(Comparator.<NamespaceState>comparingLong(space -> space.scheduledAt)
+                    .thenComparingLong(space -> space.generation));
+    private final LongSortedSet overQuota = new LongRBTreeSet();
+    private @Nullable NamespaceState changing;
+    private long bytes;
+    private long objectCount;
+    private long waiterCount;
+
+    public GroupNamespaces(GroupClocks clocks) {
+        this(clocks, new CopyOnWrite());
+    }
+
+    private GroupNamespaces(GroupClocks clocks, CopyOnWrite snapshots) {
+        this.clocks = clocks;
+        this.snapshots = snapshots;
+    }
+
+    public @Nullable NamespaceState find(long generation) {
+        return byGeneration.get(generation);
+    }
+
+    /** Why the namespace takes no calls, or null if it does. */
+    public byte @Nullable [] refusal(long generation) {
+        NamespaceState space = find(generation);
+        if (space != null) {
+            return space.sealed ? Status.LATER.result("namespace " + generation + " is being dropped") : null;
+        }
+        return dropped.contains(generation) ? wasDropped(generation) : null;
+    }
+
+    /** The namespace, made if need be. It may be changed until any other method here is called. */
+    public NamespaceState change(long generation) {
+        if (changing == null || changing.generation != generation) {
+            settle();
+            NamespaceState space = find(generation);
+            if (space == null) {
+                space = new NamespaceState(generation, clocks, snapshots);
+                space.overQuota = overQuota.contains(generation);
+                byGeneration.put(generation, space);
+            }
+            changing = space;
+        }
+        return changing;
+    }
+
+    public void seal(long generation) {
+        if (!dropped.contains(generation)) {
+            change(generation).sealed = true;
+        }
+    }
+
+    public long[] overQuota() {
+        return overQuota.toLongArray();
+    }
+
+    /** Replaces the set of generations that may not grow. */
+    public void setOverQuota(long[] generations) {
+        overQuota.clear();
+        Arrays.stream(generations)
+                .filter(generation -> !dropped.contains(generation))
+                .forEach(overQuota::add);
+        byGeneration.values().forEach(space -> space.overQuota = overQuota.contains(space.generation));
+    }
+
+    /** Leaves the namespace itself as it is, because an open snapshot may still be reading it. */
+    public void drop(long generation, Replies replies) {
+        settle();
+        dropped.add(generation);
+        overQuota.remove(generation);
+        NamespaceState space = byGeneration.remove(generation);
+        if (space != null) {
+            snapshots.onRemoved(space.countedBytes);
+            count(space, 0, 0, 0);
+            schedule.remove(space);
+            byte[] result = wasDropped(generation);
+            for (Waits waits : space.room.byObject()) {
+                waits.waiters().forEach(waiter -> waiter.answer(result, replies));
+            }
+        }
+    }
+
+    /** The namespace that has the earliest alarm or review, if any has one. */
+    public @Nullable NamespaceState nextDue() {
+        settle();
+        return schedule.isEmpty() ? null : schedule.first();
+    }
+
+    public void forEachDropped(LongConsumer action) {
+        dropped.forEach(action);
+    }
+
+    /** In order of generation. */
+    public List<NamespaceState> all() {
+        settle();
+        return byGeneration.values().stream()
+                .sorted(Comparator.comparingLong(space -> space.generation))
+                .toList();
+    }
+
+    public long bytes() {
+        settle();
+        return bytes;
+    }
+
+    public long objectCount() {
+        settle();
+        return objectCount;
+    }
+
+    public long waiterCount() {
+        settle();
+        return waiterCount;
+    }
+
+    public GroupNamespaces splitOff(int firstSlot) {
+        GroupNamespaces upper = new GroupNamespaces(clocks.copy(), snapshots.forChild());
+        dropped.copyTo(upper.dropped);
+        upper.overQuota.addAll(overQuota);
+        for (NamespaceState space : all()) {
+            change(space.generation).splitOff(firstSlot, upper.change(space.generation));
+        }
+        return upper;
+    }
+
+    /** Takes on what a backed-up group had sealed and dropped, and keeps clear of the numbers that its waiters had. */
+    public void inherit(GroupNamespaces source) {
+        clocks.nextNumber = Math.max(clocks.nextNumber, source.clocks.nextNumber);
+        source.all().forEach(space -> seal(space.generation));
+        source.dropped.forEach(generation -> drop(generation, Replies.NONE));
+    }
+
+    /** Writes what belongs to no object or client. */
+    public void write(ByteWriter out) {
+        clocks.write(out);
+        dropped.write(out);
+        List<NamespaceState> sealed =
+                all().stream().filter(space -> space.sealed).toList();
+        out.varint(sealed.size());
+        sealed.forEach(space -> out.varint(space.generation));
+    }
+
+    public void restore(ByteReader in) {
+        clocks.restore(in);
+        dropped.restore(in);
+        for (int left = in.count(); left > 0; left--) {
+            restoreGeneration(SnapshotFormat.readNumber(in)).sealed = true;
+        }
+    }
+
+    /** As {@link #change}, for a generation that a snapshot names. */
+    public NamespaceState restoreGeneration(long generation) {
+        SnapshotFormat.require(
+                find(generation) != null || !dropped.contains(generation), "it uses a dropped namespace");
+        return change(generation);
+    }
+
+    private void settle() {
+        NamespaceState space = changing;
+        if (space == null) {
+            return;
+        }
+        changing = null;
+        count(space, space.bytes(), space.objects.size(), space.room.waiterCount());
+        long dueAt = space.dueAt();
+        if (dueAt != space.scheduledAt) {
+            schedule.remove(space);
+            space.scheduledAt = dueAt;
+            if (dueAt != GroupClocks.NEVER) {
+                schedule.add(space);
+            }
+        }
+        if (space.isEmpty()) {
+            byGeneration.remove(space.generation);
+        }
+    }
+
+    private void count(NamespaceState space, long newBytes, long newObjects, long newWaiters) {
+        bytes += newBytes - space.countedBytes;
+        objectCount += newObjects - space.countedObjects;
+        waiterCount += newWaiters - space.countedWaiters;
+        space.countedBytes = newBytes;
+        space.countedObjects = newObjects;
+        space.countedWaiters = newWaiters;
+    }
+
+    private static byte[] wasDropped(long generation) {
+        return Status.NO_NAMESPACE.result("namespace " + generation + " has been dropped");
+    }
+}

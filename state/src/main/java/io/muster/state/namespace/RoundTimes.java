@@ -1,0 +1,103 @@
+package io.muster.state.namespace;
+
+import io.muster.state.api.RoundSummary;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How long one namespace's latest rounds took in one group, in cluster time. It is in no snapshot, but every replica
+ * keeps it, so it outlives a failover.
+ */
+public final class RoundTimes {
+    private static final int SECONDS_KEPT = 120;
+    private static final int OBJECTS_KEPT = 256;
+    private static final int NAMESPACES_REPORTED = 100;
+    private static final long BYTES = 300;
+    private static final long BYTES_PER_SECOND = 72;
+    private static final long BYTES_PER_OBJECT = 64;
+
+    private final long namespace;
+    private final Deque<Second> history = new ArrayDeque<>(1);
+    private final Long2LongLinkedOpenHashMap lastEndByObject = new Long2LongLinkedOpenHashMap(1);
+    private @Nullable RoundSummary untaken;
+
+    /** The rounds that ended in one second. */
+    private record Second(long second, RoundSummary rounds) {}
+
+    RoundTimes(long namespace) {
+        this.namespace = namespace;
+        lastEndByObject.defaultReturnValue(Waits.UNKNOWN);
+    }
+
+    /** A round lasts from the end of the object's last. Its first lasts from its first wait, if that is known. */
+    public void endCycle(long key, @Nullable Waits waits, long now) {
+        long began = lastEndByObject.putAndMoveToLast(key, now);
+        if (lastEndByObject.size() > OBJECTS_KEPT) {
+            lastEndByObject.removeFirstLong();
+        }
+        if (waits != null) {
+            began = began == Waits.UNKNOWN ? waits.since : began;
+            waits.since = now;
+        }
+        if (began != Waits.UNKNOWN) {
+            add(now - began, now);
+        }
+    }
+
+    public void add(long millis, long now) {
+        RoundSummary one = new RoundSummary(namespace, 1, millis, millis);
+        untaken = untaken == null ? one : untaken.plus(one);
+        long second = now / 1000;
+        boolean sameSecond = !history.isEmpty() && history.getLast().second == second;
+        history.add(new Second(second, sameSecond ? history.removeLast().rounds.plus(one) : one));
+        if (history.size() > SECONDS_KEPT) {
+            history.removeFirst();
+        }
+    }
+
+    long bytes() {
+        return BYTES + BYTES_PER_SECOND * history.size() + BYTES_PER_OBJECT * lastEndByObject.size();
+    }
+
+    /** The rounds that have ended since this was last called. */
+    public static List<RoundSummary> take(GroupNamespaces spaces) {
+        return spaces.all().stream()
+                .map(space -> space.roundTimes)
+                .filter(times -> times != null && times.untaken != null)
+                .map(times -> Objects.requireNonNull(times).take())
+                .toList();
+    }
+
+    /** The result of {@code $range rounds}. */
+    public static Map<String, Object> report(GroupNamespaces spaces, int end) {
+        List<Map<String, Object>> namespaces = spaces.all().stream()
+                .map(space -> space.roundTimes)
+                .filter(Objects::nonNull)
+                .filter(times -> !times.history.isEmpty())
+                .sorted(Comparator.comparingLong(times -> -times.history.getLast().second))
+                .limit(NAMESPACES_REPORTED)
+                .map(times -> Map.<String, Object>of("namespace", times.namespace, "seconds", times.flatHistory()))
+                .toList();
+        return Map.of("namespaces", namespaces, "end", end);
+    }
+
+    private RoundSummary take() {
+        RoundSummary taken = Objects.requireNonNull(untaken);
+        untaken = null;
+        return taken;
+    }
+
+    private long[] flatHistory() {
+        return history.stream()
+                .flatMapToLong(each -> LongStream.of(
+                        each.second, each.rounds.count(), each.rounds.totalMillis(), each.rounds.longestMillis()))
+                .toArray();
+    }
+}

@@ -1,0 +1,42 @@
+package io.muster.state.namespace;
+
+import io.muster.objects.core.LiveObject;
+import io.muster.state.table.Item;
+import io.muster.state.table.SavedItem;
+import org.jspecify.annotations.Nullable;
+
+/** An object under its name. There are millions, so every field costs. */
+public final class StoredObject extends Item {
+    /** This wrapper, the name's array and a share of the table. */
+    private static final int OVERHEAD_BYTES = 76;
+
+    public final LiveObject live;
+
+    /** Null unless it has a waiter or a timer. */
+    public @Nullable Waits waits;
+
+    public StoredObject(byte[] name, LiveObject live) {
+        super(name);
+        this.live = live;
+    }
+
+    /** Loads what is this many pointers away, for {@code Prefetcher}. */
+    public long touch(int depth) {
+        return depth == 0 ? weight : name.length + live.touch(depth - 1);
+    }
+
+    @Override
+    public boolean isObject() {
+        return true;
+    }
+
+    @Override
+    public long bytes() {
+        return OVERHEAD_BYTES + name.length + live.bytes();
+    }
+
+    @Override
+    public SavedItem save(long namespace) {
+        return new SavedObject(namespace, this);
+    }
+}

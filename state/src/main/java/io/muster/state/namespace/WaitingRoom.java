@@ -1,0 +1,105 @@
+package io.muster.state.namespace;
+
+import io.muster.state.core.GroupClocks;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace's waiters and timers, by object and by time. */
+public final class WaitingRoom {
+    private static final int BYTES_PER_WAITER = 128;
+    private static final int BYTES_PER_OBJECT = 320;
+
+    private final Set<Waits> byObject = new LinkedHashSet<>();
+    private final TreeSet<Alarm> alarms = new TreeSet<>(Alarm.ORDER);
+    private long waiterCount;
+
+    long waiterCount() {
+        return waiterCount;
+    }
+
+    long bytes() {
+        return waiterCount * BYTES_PER_WAITER + (long) byObject.size() * BYTES_PER_OBJECT;
+    }
+
+    public Collection<Waits> byObject() {
+        return byObject;
+    }
+
+    public @Nullable Alarm earliest() {
+        return alarms.isEmpty() ? null : alarms.first();
+    }
+
+    public Waits open(long key, StoredObject object) {
+        if (object.waits == null) {
+            object.waits = new Waits(key, object);
+            byObject.add(object.waits);
+        }
+        return object.waits;
+    }
+
+    /** Adds a waiter, or the timer of an object that has none. */
+    public void add(Alarm alarm) {
+        if (alarm instanceof Waiter waiter) {
+            waiter.waits.add(waiter);
+            waiterCount++;
+        } else {
+            alarm.waits.timer = alarm;
+        }
+        if (alarm.time != GroupClocks.NEVER) {
+            alarms.add(alarm);
+        }
+    }
+
+    public void remove(Alarm alarm) {
+        Waits waits = alarm.waits;
+        if (alarm instanceof Waiter waiter) {
+            waits.remove(waiter);
+            waiterCount--;
+        } else {
+            waits.timer = null;
+        }
+        silence(alarm);
+        closeIfEmpty(waits);
+    }
+
+    /** Removes and returns an object's waiters, and leaves their limits to be silenced. */
+    public List<Waiter> removeWaiters(Waits waits) {
+        List<Waiter> waiters = waits.removeAll();
+        waiterCount -= waiters.size();
+        closeIfEmpty(waits);
+        return waiters;
+    }
+
+    /** Takes away an alarm's time, so that a waiter stays without a limit. */
+    public void silence(Alarm alarm) {
+        if (alarm.time != GroupClocks.NEVER) {
+            alarms.remove(alarm);
+            alarm.time = GroupClocks.NEVER;
+        }
+    }
+
+    /** Moves the waits of the keys from {@code firstKey} on to an empty room. */
+    void splitOff(long firstKey, WaitingRoom upper) {
+        for (Waits waits : List.copyOf(byObject)) {
+            if (waits.key >= firstKey) {
+                byObject.remove(waits);
+                upper.byObject.add(waits);
+                upper.waiterCount += waits.waiterCount();
+            }
+        }
+        waiterCount -= upper.waiterCount;
+        alarms.stream().filter(alarm -> alarm.waits.key >= firstKey).forEach(upper.alarms::add);
+        upper.alarms.forEach(alarms::remove);
+    }
+
+    private void closeIfEmpty(Waits waits) {
+        if (waits.waiterCount() == 0 && waits.timer == null) {
+            byObject.remove(waits);
+            waits.object.waits = null;
+        }
+    }
+}

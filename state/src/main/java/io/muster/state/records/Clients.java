@@ -1,0 +1,186 @@
+package io.muster.state.records;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.table.CopyOnWrite;
+import io.muster.state.table.KeyTable;
+import io.muster.state.table.SharedResult;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** One namespace's clients and their records, and the forgetting of those that have gone. */
+public final class Clients {
+    private static final long MAX_REVIEW_STEP_MILLIS = 1000;
+    private static final int MIN_REVIEW_STEPS = 8;
+
+    public final KeyTable<Client> table = new KeyTable<>();
+    public final ResultPool results = new ResultPool();
+
+    private final long namespace;
+    private final GroupClocks clocks;
+    private final CopyOnWrite snapshots;
+    private final PriorityQueue<Client> reviews = new PriorityQueue<>(Client.REVIEW_ORDER);
+
+    /** A bit for each kind of client that there has been, which saves looking for the others. */
+    private int kinds;
+
+    public Clients(long namespace, GroupClocks clocks, CopyOnWrite snapshots) {
+        this.namespace = namespace;
+        this.clocks = clocks;
+        this.snapshots = snapshots;
+    }
+
+    public long bytes() {
+        return table.bytes() + results.bytes();
+    }
+
+    public @Nullable Client find(Envelope envelope) {
+        CallView call = envelope.call();
+        if (call.kind() == CallHeader.STEP) {
+            return find(CallHeader.STEP, nameOf(call));
+        }
+        return table.find(
+                envelope.clientKey(),
+                call.bytes(),
+                call.client().offset(),
+                call.client().length());
+    }
+
+    public @Nullable Client find(int kind, byte[] name) {
+        return table.find(Client.key(kind, name, 0, name.length), name, 0, name.length);
+    }
+
+    /** The client of another kind that has the call's name. */
+    @Nullable
+    Client find(int kind, CallView call) {
+        if ((kinds & (1 << kind)) == 0) {
+            return null;
+        }
+        int offset = call.client().offset();
+        int length = call.client().length();
+        return table.find(Client.key(kind, call.bytes(), offset, length), call.bytes(), offset, length);
+    }
+
+    public Client create(CallView call) {
+        Client client = Client.of(call.kind(), nameOf(call), results);
+        if (client.isGenerated()) {
+            client.reviewAt = reviewTime(clocks.forgetAfterMillis);
+        }
+        add(client);
+        heardFrom(client, call);
+        return client;
+    }
+
+    public void add(Client client) {
+        snapshots.markNew(client);
+        kinds |= 1 << client.kind();
+        table.add(client.key, client);
+        if (client.isGenerated()) {
+            reviews.add(client);
+        }
+    }
+
+    /** The call's client, made if need be, which has taken in its floor and stamp. */
+    public Client heardFrom(Envelope envelope) {
+        Client client = find(envelope);
+        if (client == null) {
+            return create(envelope.call());
+        }
+        heardFrom(client, envelope.call());
+        return client;
+    }
+
+    /** Takes in a call's floor and stamp. The caller reweighs the client once it has dealt with the call. */
+    public void heardFrom(Client client, CallView call) {
+        touch(client);
+        client.heard(call);
+    }
+
+    public void heardOfCheckpoint(Client client, long floor) {
+        touch(client);
+        client.takeFloor(floor);
+        table.reweigh(client.key, client);
+    }
+
+    /** Records how a parked call ended, unless the client's floor has passed it. */
+    public void released(Client client, long sequence, byte[] result, CallRecord scratch) {
+        touch(client);
+        client.waits--;
+        if (client.findRecord(sequence, scratch)) {
+            scratch.setResult(result, results);
+            client.replaceRecord(scratch);
+        }
+    }
+
+    public long nextReview() {
+        Client first = reviews.peek();
+        return first == null ? GroupClocks.NEVER : first.reviewAt;
+    }
+
+    /** Forgets the client whose review is due, or puts the review off until the client could have become idle. */
+    public void reviewNext() {
+        Client client = reviews.remove();
+        snapshots.beforeChange(namespace, client);
+        long idleMillis = Math.min(clocks.now - client.touchedAt, clocks.clusterTime - client.stamp);
+        if (client.waits == 0 && idleMillis >= clocks.forgetAfterMillis) {
+            clocks.horizon = Math.max(clocks.horizon, client.stamp + 1);
+            table.remove(client.key, client);
+            client.raiseFloor(Long.MAX_VALUE);
+        } else {
+            client.reviewAt = reviewTime(clocks.forgetAfterMillis - (client.waits > 0 ? 0 : Math.max(0, idleMillis)));
+            reviews.add(client);
+        }
+    }
+
+    /** Copies every floor and stamp to {@code upper}, and moves there the records of the slots from the given one. */
+    public void splitOff(int firstSlot, Clients upper) {
+        CallRecord record = new CallRecord();
+        IdentityHashMap<SharedResult, SharedResult> movedResults = new IdentityHashMap<>();
+        List<Client> all = new ArrayList<>();
+        table.forEach((client, key) -> all.add(client));
+        for (Client client : all) {
+            Client copy = client.copyWithoutCalls(upper.results);
+            long[] cells = client.takeRecords();
+            for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+                record.readFrom(cells, at);
+                if (record.slot >= firstSlot && record.form == CallRecord.SHARED) {
+                    SharedResult shared = results.get(record.value);
+                    results.release(shared);
+                    record.value = upper.results.hold(
+                            movedResults.computeIfAbsent(shared, old -> new SharedResult(old.bytes, old.hash)));
+                }
+                (record.slot >= firstSlot ? copy : client).addRecord(record);
+            }
+            table.reweigh(client.key, client);
+            if (client.isBlank()) {
+                table.remove(client.key, client);
+            }
+            if (!copy.isBlank()) {
+                upper.add(copy);
+            }
+        }
+    }
+
+    private void touch(Client client) {
+        snapshots.beforeChange(namespace, client);
+        client.touchedAt = clocks.now;
+    }
+
+    /** Rounded up to a step, so that reviews come in batches and an idle group writes few entries for them. */
+    private long reviewTime(long delayMillis) {
+        long step = Math.clamp(clocks.forgetAfterMillis / MIN_REVIEW_STEPS, 1, MAX_REVIEW_STEP_MILLIS);
+        return Math.ceilDiv(clocks.now + delayMillis, step) * step;
+    }
+
+    static byte[] nameOf(CallView call) {
+        byte[] client = call.client().toArray();
+        return call.kind() == CallHeader.STEP
+                ? new ByteWriter().blob(client).raw(call.step().toArray()).toArray()
+                : client;
+    }
+}

@@ -1,0 +1,133 @@
+package io.muster.state.records;
+
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.state.core.Hashes;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+
+/**
+ * A call as it reaches a group: with its return address, which is the relay that it came from (origin) and its tag
+ * there, and its fingerprint. It is reusable, and hashes the call's names once however often they are looked up.
+ */
+public final class Envelope {
+    private static final long NOT_YET = -1;
+
+    private final CallView call;
+    private int origin;
+    private long tag;
+    private long fingerprint;
+    private long objectKey = NOT_YET;
+    private long clientKey = NOT_YET;
+    private long sequence = NOT_YET;
+
+    public Envelope() {
+        call = new CallView();
+    }
+
+    public Envelope(CallView call, int origin, long tag) {
+        this.call = call;
+        this.origin = origin;
+        this.tag = tag;
+        fingerprint = fingerprintOf(call);
+    }
+
+    /**
+     * What tells two calls with one number apart. A relay takes it, once for all the replicas. Its lower half depends
+     * on the operation alone.
+     */
+    public static long fingerprintOf(CallView call) {
+        long operation = Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+        return operation ^ ((long) call.nonce() << Integer.SIZE);
+    }
+
+    /** Parses another call, or throws {@link io.muster.protocol.MalformedException}. */
+    public Envelope wrap(int newOrigin, long newTag, long newFingerprint, byte[] bytes, int offset, int length) {
+        origin = newOrigin;
+        tag = newTag;
+        fingerprint = newFingerprint;
+        objectKey = clientKey = sequence = NOT_YET;
+
+        call.wrap(bytes, offset, length);
+        return this;
+    }
+
+    /** Parses a call that is only a header, and has the operation of the first of its cohort. */
+    public Envelope wrapLike(Envelope first, int newOrigin, long newTag, long newFingerprint, int offset, int length) {
+        origin = newOrigin;
+        tag = newTag;
+        fingerprint = newFingerprint;
+        objectKey = first.call.isSystem() ? NOT_YET : first.objectKey();
+        clientKey = sequence = NOT_YET;
+
+        call.wrapLike(first.call, offset, length);
+        return this;
+    }
+
+    public CallView call() {
+        return call;
+    }
+
+    public int origin() {
+        return origin;
+    }
+
+    public long tag() {
+        return tag;
+    }
+
+    public long fingerprint() {
+        return fingerprint;
+    }
+
+    /** As {@link Slots#keyOf}. */
+    public long objectKey() {
+        if (objectKey == NOT_YET) {
+            objectKey = Slots.keyOf(call);
+        }
+        return objectKey;
+    }
+
+    public long clientKey() {
+        if (clientKey == NOT_YET) {
+            clientKey = Client.keyOf(call);
+        }
+        return clientKey;
+    }
+
+    /** The number of its record among its client's. */
+    public long sequence() {
+        if (sequence == NOT_YET) {
+            sequence = call.kind() == CallHeader.POSITIONAL
+                    ? PositionNumbers.numberOf(call, fingerprint)
+                    : call.sequence();
+        }
+        return sequence;
+    }
+
+    /** Whether its record would lie beside the other's: in the same namespace and slot. */
+    public boolean isRecordedWith(Envelope other) {
+        return call.kind() != CallHeader.UNRECORDED
+                && !call.isSystem()
+                && call.namespace() == other.call.namespace()
+                && objectKey() == other.objectKey();
+    }
+
+    /** False only if neither can keep the other from running, as a copy of it or by its floor. */
+    boolean mayExclude(Envelope other) {
+        if (clientKey() != other.clientKey()) {
+            return call.kind() != other.call.kind()
+                    && SharedNumbers.concern(call)
+                    && SharedNumbers.concern(other.call)
+                    && call.client().is(other.call.client().toArray());
+        }
+        return sequence() == other.sequence()
+                || (call.kind() == CallHeader.POSITIONAL
+                        ? call.floor() != other.call.floor()
+                        : sequence() < other.call.floor() || other.sequence() < call.floor());
+    }
+
+    public void answer(byte[] result, Replies replies) {
+        replies.send(origin, tag, result);
+    }
+}

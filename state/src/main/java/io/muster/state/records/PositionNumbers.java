@@ -1,0 +1,56 @@
+package io.muster.state.records;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.Position;
+import io.muster.state.core.Hashes;
+
+/**
+ * Numbers the records of positional calls by a hash of the position, so that they take no more room than others. Such a
+ * number is above every floor. One object's changes have consecutive numbers, so they never collide with each other,
+ * and two calls that do collide are told apart by their fingerprints.
+ */
+public final class PositionNumbers {
+    private PositionNumbers() {}
+
+    static long numberOf(CallView call, long fingerprint) {
+        Position position = call.position();
+        if (position.isChange()) {
+            return numberOfChange(call, position.floor(), position.count());
+        }
+        long hash = Hashes.chain(Hashes.chain(fingerprint, position.floor()), position.count());
+        return aboveFloors(Hashes.chain(hash, position.anchor()) + position.repeat());
+    }
+
+    /** For the change with this count to the call's object. */
+    static long numberOfChange(CallView call, long floor, long count) {
+        long object = Hashes.of(call.bytes(), call.name().offset(), call.name().length());
+        return aboveFloors(Hashes.chain(object, floor) + count);
+    }
+
+    /**
+     * Copies out the last equal read at this place, for a rerun that makes more of them than the run that went on to
+     * change the object. The present state would show it that change before it has made it.
+     */
+    public static boolean findLastEqualRead(Client client, Envelope envelope, CallRecord found) {
+        Position position = envelope.call().position();
+        if (position.repeat() < 2
+                || !client.findRecord(numberOfChange(envelope.call(), position.floor(), position.count() + 1), found)) {
+            return false;
+        }
+        long beforeFirst = envelope.sequence() - position.repeat();
+        long made = 0;
+        for (long notMade = position.repeat(); notMade - made > 1; ) {
+            long middle = (made + notMade) >>> 1;
+            if (client.findRecord(aboveFloors(beforeFirst + middle), found)) {
+                made = middle;
+            } else {
+                notMade = middle;
+            }
+        }
+        return made > 0 && client.findRecord(aboveFloors(beforeFirst + made), found);
+    }
+
+    private static long aboveFloors(long hash) {
+        return Position.LIMIT | (hash & (Position.LIMIT - 1));
+    }
+}

@@ -1,0 +1,81 @@
+package io.muster.state.records;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.state.core.Hashes;
+import io.muster.state.core.SnapshotFormat;
+import io.muster.state.table.SavedItem;
+import io.muster.state.table.SharedResult;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A client's numbers and a copy of its records. Results are shared with the live client, as they never change. */
+final class SavedClient implements SavedItem {
+    private final byte[] head;
+    private final long[] cells;
+    private final CallRecord record = new CallRecord();
+    /** Those of the records that are still to be written, since their handles may be given to others. */
+    private final Queue<SharedResult> results = new ArrayDeque<>(0);
+
+    private boolean started;
+    private int at;
+    private long headHash;
+    private long digest;
+    private long resultBytes;
+
+    SavedClient(long namespace, Client client) {
+        ByteWriter out = new ByteWriter().u8(SnapshotFormat.CLIENT).varint(namespace);
+        out.u8(client.kind()).blob(client.name);
+        out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
+        head = out.toArray();
+        cells = client.copyRecords();
+        for (int from = 0; from < cells.length; from += CallRecord.CELLS) {
+            record.readFrom(cells, from);
+            if (record.form == CallRecord.SHARED) {
+                SharedResult result = client.results.get(record.value);
+                results.add(result);
+                resultBytes += ResultPool.footprint(result) / result.holders;
+            }
+        }
+    }
+
+    @Override
+    public boolean writeNext(ByteWriter out, ResultWriter writer) {
+        if (started) {
+            record.readFrom(cells, at);
+            at += CallRecord.CELLS;
+            writeRecord(out, writer);
+        } else {
+            started = true;
+            out.raw(head);
+            digest = headHash = Hashes.of(head, 0, head.length);
+        }
+        return at < cells.length;
+    }
+
+    @Override
+    public long keptBytes() {
+        return (long) Long.BYTES * cells.length + resultBytes;
+    }
+
+    @Override
+    public long digest() {
+        return digest;
+    }
+
+    private void writeRecord(ByteWriter out, ResultWriter writer) {
+        int from = out.size();
+        out.u8(SnapshotFormat.RECORD).varint(record.sequence).i64(record.fingerprint);
+        out.varint(record.slot).u8(record.form);
+        if (record.form != CallRecord.SHARED) {
+            record.writeValue(out);
+        }
+        long hash = Hashes.of(out.array(), from, out.size() - from);
+        if (record.form == CallRecord.SHARED) {
+            SharedResult result = results.remove();
+            // By content, because its position depends on the order in which the snapshot was written.
+            hash = Hashes.chain(hash, result.hash);
+            writer.writeResult(out, result);
+        }
+        digest += Hashes.chain(headHash, hash); // A sum, since replicas may hold the records in different orders.
+    }
+}

@@ -1,0 +1,52 @@
+package io.muster.state.snapshot;
+
+import io.muster.protocol.CallHeader;
+import io.muster.state.api.GroupState;
+import io.muster.state.apply.StateMachine;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.types.UserType;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Gathers what all groups must agree on, from states that date from different times. They come from {@code GroupStates}. */
+public final class Reconciliation {
+    private final Map<String, UserType> newestTypes = new TreeMap<>();
+    private final NavigableSet<Long> used = new TreeSet<>();
+    private final NavigableSet<Long> retired = new TreeSet<>();
+
+    public void noteTypesOf(GroupState state) {
+        for (UserType type : ((StateMachine) state).deployments().all()) {
+            newestTypes.merge(type.name(), type, (known, other) -> other.supersedes(known) ? other : known);
+        }
+    }
+
+    public void installNewestTypes(GroupState state) {
+        newestTypes.values().forEach(((StateMachine) state).deployments()::install);
+    }
+
+    public void noteNamespacesOf(GroupState state) {
+        GroupNamespaces namespaces = ((StateMachine) state).namespaces();
+        namespaces.forEachDropped(retired::add);
+        for (NamespaceState space : namespaces.all()) {
+            if (space.generation != CallHeader.DEFAULT_NAMESPACE) {
+                used.add(space.generation);
+            }
+            if (space.sealed) {
+                retired.add(space.generation);
+            }
+        }
+    }
+
+    /** The generations that some group holds anything of. */
+    public long[] usedGenerations() {
+        return used.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** The generations that some group has sealed or dropped. */
+    public long[] retiredGenerations() {
+        return retired.stream().mapToLong(Long::longValue).toArray();
+    }
+}

@@ -1,0 +1,240 @@
+package io.muster.state.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.state.apply.Gate;
+import io.muster.state.apply.PieceLoader;
+import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Hashes;
+import io.muster.state.core.Slots;
+import io.muster.state.core.SnapshotFormat;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.records.CallRecord;
+import io.muster.state.types.UserType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one group's snapshot apart into pieces that any group can load, whatever its slots, clock and waiter numbers. It
+ * leaves out what dies with the old cluster: its members, its generated clients and the records of waiting calls.
+ * Throws {@link io.muster.protocol.MalformedException} on bytes that are no snapshot.
+ */
+public final class Unpacker {
+    // A piece is its first slot, how many slots it concerns, and a blob that starts with a snapshot's tag.
+    //   HEADER, TYPE  as in a snapshot
+    //   OBJECT  generation, type, name, whether first, a part, whether last, and then its timer and waiters
+    //   CLIENT  generation, kind, name, floor, and for a positional client its stamp
+    //   RECORD  generation, kind, name, sequence number, fingerprint, form, and a value, a result or a result's hash
+
+    /** Smaller results go with each of their records, which costs less than remembering where they have been. */
+    private static final int REMEMBERED_FROM_BYTES = 256;
+
+    /** Every group's snapshot is read at once, so none may hold much. */
+    private static final int LARGEST_HELD_PART_BYTES = 256 << 10;
+
+    /** Where pieces go. The writer is reused. */
+    public interface Sink {
+        void accept(int start, int end, ByteWriter piece);
+    }
+
+    /** Keeps bytes for later, outside the heap. */
+    public interface Spill {
+        /** Returns where they are. */
+        long put(byte[] bytes, int offset, int length);
+
+        byte[] get(long place);
+    }
+
+    private record Sent(long position, int slot) {}
+
+    private final Sink sink;
+    private final Spill spill;
+    private final GroupNamespaces namespaces = new GroupNamespaces(new GroupClocks(1));
+    private final SnapshotParser reader = new SnapshotParser(namespaces, new Pieces());
+    private final LongArrayList resultPlaces = new LongArrayList();
+    private final LongArrayList floorPlaces = new LongArrayList();
+    private final Map<Sent, Long> sentHashes = new HashMap<>();
+    private final ByteWriter body = new ByteWriter();
+    private final ByteWriter piece = new ByteWriter();
+
+    public Unpacker(Sink sink, Spill spill) {
+        this.sink = sink;
+        this.spill = spill;
+    }
+
+    public void add(byte[] chunk) {
+        reader.add(chunk);
+        if (reader.hasEnded()) {
+            sentHashes.clear();
+            resultPlaces.clear();
+            resultPlaces.trim();
+        }
+    }
+
+    /**
+     * Hands on the clients' floors. They must follow the records of every group's snapshot, since a floor frees results
+     * that a later record might refer to.
+     */
+    public void finish() {
+        floorPlaces.forEach(place -> {
+            body.raw(spill.get(place));
+            emit(reader.start(), reader.end());
+        });
+    }
+
+    private void emit(int fromSlot, int toSlot) {
+        piece.varint(fromSlot).varint(toSlot - fromSlot).varint(body.size()).raw(body.array(), 0, body.size());
+        sink.accept(fromSlot, toSlot, piece);
+        piece.clear();
+        body.clear();
+    }
+
+    private final class Pieces implements SnapshotParser.Visitor {
+        // The item being read.
+        private byte[] identity = {};
+        private boolean wanted;
+        private int slot;
+        private boolean first;
+
+        /** Held back until it is known whether it is the last. An empty one stands in for a large one that has gone. */
+        private byte @Nullable [] heldPart;
+
+        private long timer;
+        private final LongArrayList waiters = new LongArrayList();
+
+        @Override
+        public void header() {
+            namespaces.write(
+                    body.u8(SnapshotFormat.HEADER).varint(reader.start()).varint(reader.end()));
+            emit(reader.start(), reader.end());
+        }
+
+        @Override
+        public void retiredNumber(long number) {
+            body.u8(SnapshotFormat.RETIRED_NUMBER).varint(number);
+            emit(reader.start(), reader.end());
+        }
+
+        @Override
+        public void type(UserType type) {
+            type.write(body.u8(SnapshotFormat.TYPE));
+            emit(reader.start(), reader.end());
+        }
+
+        @Override
+        public void object(long generation, ByteReader type, byte[] name, long key) {
+            byte[] typeName = type.raw(type.remaining());
+            identity = body.varint(generation).blob(typeName).blob(name).take();
+            wanted = !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
+            slot = Slots.ofKey(key);
+            first = true;
+            timer = -1;
+            waiters.clear();
+        }
+
+        @Override
+        public void part(ByteReader part) {
+            if (heldPart != null && heldPart.length > 0) {
+                emitPart(new ByteReader(heldPart), false);
+            }
+            if (part.remaining() < LARGEST_HELD_PART_BYTES) {
+                heldPart = part.raw(part.remaining());
+            } else {
+                emitPart(part, false);
+                heldPart = new byte[0];
+            }
+        }
+
+        @Override
+        public void timer(long number, long time) {
+            timer = time;
+        }
+
+        @Override
+        public void waiter(long number, long limit, int kind, byte @Nullable [] client, long sequence) {
+            waiters.add(number);
+        }
+
+        @Override
+        public void client(long generation, int kind, byte[] name, SnapshotParser.ClientNumbers numbers) {
+            identity = body.varint(generation).u8(kind).blob(name).take();
+            wanted = kind != CallHeader.GENERATED;
+            if (wanted && numbers.floor() > 0) {
+                body.u8(SnapshotFormat.CLIENT).raw(identity).varint(numbers.floor());
+                if (kind == CallHeader.POSITIONAL) {
+                    body.varint(numbers.stamp());
+                }
+                floorPlaces.add(spill.put(body.array(), 0, body.size()));
+                body.clear();
+            }
+        }
+
+        @Override
+        public void result(ByteReader bytes) {
+            resultPlaces.add(spill.put(bytes.array(), bytes.position(), bytes.remaining()));
+        }
+
+        @Override
+        public void record(CallRecord record) {
+            if (!wanted || record.form == CallRecord.PARKED) {
+                return;
+            }
+            body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence).i64(record.fingerprint);
+            if (record.form == CallRecord.SHARED) {
+                writeResult(new Sent(record.value, record.slot));
+            } else {
+                record.writeValue(body.u8(record.form));
+            }
+            emit(record.slot, record.slot + 1);
+        }
+
+        @Override
+        public void endItem() {
+            if (heldPart != null) {
+                emitPart(new ByteReader(heldPart), true);
+                heldPart = null;
+            }
+        }
+
+        private void writeResult(Sent sent) {
+            Long hash = sentHashes.get(sent);
+            if (hash != null) {
+                body.u8(PieceLoader.SENT_BEFORE).i64(hash);
+                return;
+            }
+            byte[] result = spill.get(resultPlaces.getLong((int) sent.position));
+            body.u8(CallRecord.SHARED).blob(result);
+            if (result.length >= REMEMBERED_FROM_BYTES) {
+                sentHashes.put(sent, Hashes.of(result, 0, result.length));
+            }
+        }
+
+        private void emitPart(ByteReader part, boolean last) {
+            if (wanted) {
+                body.u8(SnapshotFormat.OBJECT)
+                        .raw(identity)
+                        .bool(first)
+                        .varint(part.remaining())
+                        .raw(part.array(), part.position(), part.remaining())
+                        .bool(last);
+                if (last) {
+                    body.signed(timer)
+                            .varint(timer < 0 ? 0 : namespaces.clocks.now)
+                            .varint(waiters.size());
+                    for (int i = waiters.size() - 1;
+                            i >= 0;
+                            i--) { // Latest first, so that none moves up and is served.
+                        body.varint(waiters.getLong(i));
+                    }
+                }
+                emit(slot, slot + 1);
+                first = false;
+            }
+        }
+    }
+}

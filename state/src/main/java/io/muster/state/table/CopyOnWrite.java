@@ -1,0 +1,71 @@
+package io.muster.state.table;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers a group's snapshots, and saves an item for the open one just before the item first changes. */
+public final class CopyOnWrite {
+    private int latest;
+    private @Nullable Open open;
+    /** Null until somebody wants them. */
+    private @Nullable ChangeCounts changes;
+
+    /** What the open snapshot must hear of. */
+    public interface Open {
+        void beforeChange(long namespace, Item item);
+
+        /** So many bytes have left the state, and may have yet to be written. */
+        void onRemoved(long bytes);
+    }
+
+    public <T extends Open> T open(IntFunction<T> withNumber) {
+        invariant(open == null, "one image is open at a time");
+        T opened = withNumber.apply(++latest);
+        open = opened;
+        return opened;
+    }
+
+    public void closed() {
+        open = null;
+    }
+
+    /** Keeps a new item out of the open snapshot. */
+    public void markNew(Item item) {
+        item.savedIn = latest;
+    }
+
+    /** Must come before any change to an item, its removal included. */
+    public void beforeChange(long namespace, Item item) {
+        if (open != null) {
+            open.beforeChange(namespace, item);
+        }
+        if (changes != null && item.isObject()) {
+            changes.count(item.name);
+        }
+    }
+
+    /** Kept here because every change passes here. */
+    public ChangeCounts changes() {
+        if (changes == null) {
+            changes = new ChangeCounts();
+        }
+        return changes;
+    }
+
+    /** Goes with the removal of a whole object or namespace. */
+    public void onRemoved(long bytes) {
+        if (open != null) {
+            open.onRemoved(bytes);
+        }
+    }
+
+    /** A child goes on counting, because the objects that it takes carry their marks. */
+    public CopyOnWrite forChild() {
+        invariant(open == null, "no image is open during a split");
+        CopyOnWrite child = new CopyOnWrite();
+        child.latest = latest;
+        return child;
+    }
+}

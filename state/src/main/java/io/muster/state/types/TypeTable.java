@@ -1,0 +1,112 @@
+package io.muster.state.types;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.core.NameBytes;
+import io.muster.state.records.Client;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The types that one group knows. It finds a type and a method from a call's bytes without making a string. */
+public final class TypeTable {
+    private static final int MAX_REMEMBERED_METHODS = 64;
+    private static final String DELETE = "delete";
+
+    /**
+     * A method of a type.
+     *
+     * @param deletes whether the group itself runs it, to remove the object
+     * @param alwaysHasRoom whether it runs on a full node all the same, as it may be what frees room
+     */
+    public record Method(
+            ObjectType type, String name, byte[] encodedName, Effect effect, boolean deletes, boolean alwaysHasRoom) {}
+
+    private static final class Known {
+        final ObjectType type;
+        final byte[] name;
+        Method[] methods = {};
+
+        Known(ObjectType type) {
+            this.type = type;
+            name = type.name().getBytes(UTF_8);
+        }
+    }
+
+    public final Programs programs;
+    public final Deployments deployments = new Deployments(this);
+    private Known[] known;
+
+    public TypeTable(List<ObjectType> types, Programs programs) {
+        this.programs = programs;
+        known = types.stream().map(Known::new).toArray(Known[]::new);
+    }
+
+    public TypeTable copy() {
+        TypeTable copy =
+                new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), programs);
+        deployments.all().forEach(copy.deployments::install);
+        return copy;
+    }
+
+    /** Adds a type after the built-in ones, in place of any of the same name. */
+    void put(ObjectType type) {
+        Stream<Known> others =
+                Arrays.stream(known).filter(each -> !each.type.name().equals(type.name()));
+        known = Stream.concat(others, Stream.of(new Known(type))).toArray(Known[]::new);
+    }
+
+    public @Nullable ObjectType named(byte[] bytes, int offset, int length) {
+        Known found = find(bytes, offset, length);
+        return found == null ? null : found.type;
+    }
+
+    /** The method that a call names, or a {@link Refusal}. */
+    public Method methodOf(CallView call) {
+        Known found = find(call.bytes(), call.type().offset(), call.type().length());
+        if (found == null) {
+            throw new Refusal(Status.NO_SUCH_METHOD, "there is no type '" + call.type() + "'");
+        }
+        for (Method method : found.methods) {
+            if (NameBytes.equal(
+                    method.encodedName,
+                    call.bytes(),
+                    call.method().offset(),
+                    call.method().length())) {
+                return method;
+            }
+        }
+        return learn(found, call);
+    }
+
+    private @Nullable Known find(byte[] bytes, int offset, int length) {
+        for (Known each : known) {
+            if (NameBytes.equal(each.name, bytes, offset, length)) {
+                return each;
+            }
+        }
+        return null;
+    }
+
+    private static Method learn(Known found, CallView call) {
+        String name = call.method().toString().intern();
+        boolean deletes = name.equals(DELETE) && !call.isSystem();
+        Effect effect = deletes ? Effect.UPDATES : found.type.effectOf(name);
+        if (effect == null) {
+            throw new Refusal(Status.NO_SUCH_METHOD, "type '" + call.type() + "' has no method '" + name + "'");
+        }
+        boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(Client.CHECKPOINT_TYPE);
+        Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);
+        if (found.methods.length < MAX_REMEMBERED_METHODS) {
+            found.methods = Arrays.copyOf(found.methods, found.methods.length + 1);
+            found.methods[found.methods.length - 1] = method;
+        }
+        return method;
+    }
+}

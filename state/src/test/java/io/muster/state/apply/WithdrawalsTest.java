@@ -1,0 +1,144 @@
+package io.muster.state.apply;
+
+import static io.muster.state.Caller.generated;
+import static io.muster.state.Caller.named;
+import static io.muster.state.Inbox.WAITING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.Caller;
+import io.muster.state.Replica;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WithdrawalsTest {
+    private final Replica group = new Replica();
+    private final CallView take = generated(1, 1).call("queue", "jobs", "take");
+    private long producerCalls;
+
+    @Test
+    void aWithdrawnTakeLeavesTheItemAndStaysWithdrawn() {
+        long waiting = group.send(take);
+        assertThat(group.retry(withdrawal(take))).as("it must be logged").isZero();
+        assertThat(group.call(withdrawal(take))).isEqualTo(Status.WITHDRAWN);
+        assertThat(group.answer(waiting)).isEqualTo(Status.WITHDRAWN);
+
+        assertThat(put("item")).isEqualTo(1L);
+        assertThat(group.restored().call(take)).isEqualTo(Status.WITHDRAWN);
+    }
+
+    @Test
+    void aWithdrawalThatOvertakesItsCallKeepsItFromRunning() {
+        put("item");
+        assertThat(group.call(withdrawal(take))).isEqualTo(Status.WITHDRAWN);
+        assertThat(group.call(take)).isEqualTo(Status.WITHDRAWN);
+        assertThat(put("another")).isEqualTo(2L);
+    }
+
+    @Test
+    void aWithdrawalThatComesTooLateGetsTheItem() {
+        group.send(take);
+        put("item");
+        assertThat(group.call(withdrawal(take))).isEqualTo("item");
+    }
+
+    @Test
+    void aNamedClientsRerunMakesItsWithdrawnCallAfreshAndOnce() {
+        CallView first = named("w", 1).call("queue", "jobs", "take");
+        group.send(first);
+        assertThat(group.call(withdrawal(first))).isEqualTo(Status.WITHDRAWN);
+        put("one");
+        put("two");
+
+        Replica restored = group.restored();
+        assertThat(restored.call(first)).isEqualTo("one");
+        assertThat(restored.call(first)).isEqualTo("one");
+    }
+
+    @Test
+    void anArrivalAtABarrierIsNotWithdrawn() {
+        CallView arrival = generated(1, 1).await("step", 2);
+        group.send(arrival);
+        long copy = group.send(withdrawal(arrival));
+        assertThat(group.call(generated(2, 1).await("step", 2))).isEqualTo(0L);
+        assertThat(group.answer(copy)).isEqualTo(0L);
+    }
+
+    @Test
+    void onlyTheTakesOfUnnamedClientsThatAreNotHeardFromLapse() {
+        long vanished = group.send(take);
+        CallView renewed = generated(2, 1).call("queue", "jobs", "take");
+        List<Long> kept = List.of(
+                group.send(renewed),
+                group.send(generated(2, 2).call("queue", "jobs", "take")),
+                group.send(named("w", 1).call("queue", "jobs", "take")));
+        long arrival = group.send(generated(1, 2).await("step", 2));
+        for (int second = 0; second < 6; second++) {
+            assertThat(group.answer(vanished)).isEqualTo(WAITING);
+            group.retry(renewed);
+            checkLeases(false);
+        }
+
+        assertThat(group.answer(vanished)).isEqualTo(Status.LATER);
+        assertThat(group.answer(arrival)).isEqualTo(WAITING);
+        List.of("a", "b", "c").forEach(this::put);
+        assertThat(kept.stream().map(group::answer)).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void aNewPrimaryGivesEveryClientTheWholeTime() {
+        long waiting = group.send(take);
+        for (int second = 0; second < 20; second++) {
+            checkLeases(second % 4 == 0);
+        }
+        assertThat(group.answer(waiting)).isEqualTo(WAITING);
+    }
+
+    @Test
+    void aLapsedTakeRunsAfreshWhenItsClientThawsLongAfterOthersWereForgotten() {
+        group.send(take);
+        lapse();
+        put("item");
+        group.pass(10 * Replica.FORGET_MILLIS);
+        assertThat(group.call(generated(3, 1).add("n"))).isEqualTo(Status.EXPIRED);
+
+        Replica restored = group.restored();
+        assertThat(restored.call(take)).isEqualTo("item");
+        assertThat(restored.call(take)).isEqualTo("item");
+    }
+
+    @Test
+    void permitsDoNotPassFromOneLapsedAcquireToTheNext() {
+        group.call(named("holder", 1).call("semaphore", "slots", "init", 2));
+        group.call(named("holder", 2).call("semaphore", "slots", "acquire", 1));
+        group.send(generated(1, 1).call("semaphore", "slots", "acquire", 2));
+        group.send(generated(1, 2).call("semaphore", "slots", "acquire", 1));
+        long live = group.send(named("live", 1).call("semaphore", "slots", "acquire", 1));
+        lapse();
+        assertThat(group.answer(live)).isEqualTo(2L);
+    }
+
+    private void lapse() {
+        for (int second = 0; second < 6; second++) {
+            checkLeases(false);
+        }
+    }
+
+    private void checkLeases(boolean renewAll) {
+        for (List<?> lapsed : group.state.checkLeases(renewAll)) {
+            group.send(Caller.logged().call("$range", "0", WaitLeases.LAPSE_METHOD, lapsed.toArray()));
+        }
+    }
+
+    private Object put(String item) {
+        return group.call(generated(9, ++producerCalls).call("queue", "jobs", "put", item));
+    }
+
+    private static CallView withdrawal(CallView call) {
+        byte[] copy = call.bytes().clone();
+        copy[0] |= CallHeader.WITHDRAW;
+        return new CallView().wrap(copy, 0, copy.length);
+    }
+}

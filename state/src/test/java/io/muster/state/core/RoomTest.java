@@ -1,0 +1,197 @@
+package io.muster.state.core;
+
+import static io.muster.state.Caller.generated;
+import static io.muster.state.Caller.named;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Status;
+import io.muster.state.Caller;
+import io.muster.state.Replica;
+import io.muster.state.api.GroupState;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RoomTest {
+    private static final int MIB = 1 << 20;
+    private static final long PLENTY = 1L << 40;
+    private static final SparseLongs ONE_MIB = new SparseLongs(MIB / Long.BYTES, new int[] {0}, new long[] {1});
+    private static final Room FULL = new Room(PLENTY, -1, MIB, false);
+    private static final Room RESERVE_NEARLY_SPENT = new Room(PLENTY, -8 * MIB, MIB / 2, false);
+
+    private final Replica group = new Replica();
+
+    @Test
+    void smallCallsThatUnpackStopAtTheCeilingAndRunOnceWhenItRises() {
+        List<CallView> merges = IntStream.range(0, 100)
+                .mapToObj(i -> named("w" + i, 1).call("map", "m", "merge", "k" + i, ONE_MIB))
+                .toList();
+        allow(new Room(10 * MIB, PLENTY, PLENTY, false));
+
+        assertThat(merges.stream().map(group::call)).contains(Status.LATER);
+        assertThat(group.state.bytes()).isLessThan(10 * MIB);
+        assertThat(group.state.charges().putOff()).isGreaterThan(90 * MIB);
+
+        allow(Room.UNLIMITED);
+        assertThat(merges.stream().map(group::call)).doesNotContain(Status.LATER);
+        assertThat(group.call(Caller.reader().call("map", "m", "size"))).isEqualTo(100L);
+    }
+
+    @Test
+    void callsThatAddNoMoreThanTheirOwnSizeNeedNoCeiling() {
+        group.send(named("w", 1).call("map", "m", "merge", "k", ONE_MIB));
+        allow(new Room(0, PLENTY, PLENTY, false));
+
+        assertThat(group.call(named("w", 2).call("map", "m", "set", "other", new byte[MIB])))
+                .isEqualTo(true);
+        assertThat(group.call(named("w", 3).call("map", "m", "merge", "k", new long[MIB / Long.BYTES])))
+                .isNull();
+    }
+
+    @Test
+    void aCallThatIsLargerThanTheRoomIsRefusedWhileSmallerOnesRun() {
+        allow(new Room(PLENTY, MIB / 2, MIB / 2, false));
+
+        assertThat(group.call(generated(1, 1).call("map", "m", "merge", "k", ONE_MIB)))
+                .isEqualTo(Status.FULL);
+        assertThat(group.call(named("w", 1).call("queue", "q", "put", (Object) new byte[MIB])))
+                .isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(named("w", 1).call("queue", "q", "put", (Object) new byte[100])))
+                .isEqualTo(1L);
+        assertThat(group.state.objectCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aFullNodeRecordsResultsThatItHoldsOrThatFitItsReserve() {
+        for (int key = 0; key < 3; key++) {
+            group.send(generated(1, key).call("map", "m", "set", "k" + key, new byte[key == 0 ? 1000 : key * MIB]));
+        }
+        group.send(named("first", 1).call("map", "m", "get", "k1"));
+        allow(FULL);
+
+        assertThat(group.call(named("w", 1).call("map", "m", "get", "k0"))).isInstanceOf(byte[].class);
+        assertThat(group.call(named("w", 2).call("map", "m", "get", "k1"))).isInstanceOf(byte[].class);
+        assertThat(group.call(named("w", 3).call("map", "m", "get", "k2"))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(Caller.reader().call("map", "m", "get", "k2"))).isInstanceOf(byte[].class);
+    }
+
+    @Test
+    void theLastOfTheReserveIsForCallsThatFreeRoom() {
+        group.send(generated(1, 1).call("map", "m", "set", "k", "value"));
+        group.send(generated(1, 2).add("n"));
+        allow(RESERVE_NEARLY_SPENT);
+
+        assertThat(group.call(named("w", 1).add("n"))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(named("w", 1).call("map", "m", "remove", "k"))).isEqualTo("value");
+        assertThat(group.call(named("w", 2).call("checkpoint", "w", "save", 2, new byte[100])))
+                .isNull();
+
+        allow(new Room(0, -13 * MIB, -5 * MIB, false));
+        assertThat(group.call(named("w", 3).call("map", "m", "remove", "k"))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(generated(1, 3).call("map", "m", "remove", "k"))).isNull();
+        assertThat(group.call(named("w", 3).call("map", "m", "delete"))).isEqualTo(true);
+    }
+
+    @Test
+    void anOpenSnapshotCountsTheOldValuesThatItKeeps() {
+        IntStream.range(0, 50)
+                .forEach(key -> group.send(generated(1, key).call("map", "m", "set", "k" + key, new byte[100_000])));
+        GroupState.Snapshot snapshot = group.state.freeze();
+        IntStream.range(0, 20).forEach(key -> group.send(generated(2, key).call("map", "m", "set", "k" + key, 1)));
+
+        assertThat(snapshot.keptBytes()).isBetween(2_000_000L, 2_500_000L);
+        Replica.drain(snapshot);
+        assertThat(snapshot.keptBytes()).isZero();
+    }
+
+    @Test
+    void aSnapshotOfAnIdleGroupKeepsNothingHoweverLargeItsItems() {
+        group.send(generated(1, 1).call("map", "sums", "merge", "k", ones(MIB)));
+        for (int i = 1; i <= 8; i++) {
+            group.send(generated(2, i).call("allreduce", "rounds", "contribute", 2, 0, i - 1, ONE_MIB));
+            group.send(generated(3, i).call("value", "v", "set", new byte[MIB + i]));
+            group.send(named("reader", i).call("value", "v", "get"));
+        }
+        assertThat(group.state.bytes()).isGreaterThan(20 * MIB);
+
+        GroupState.Snapshot snapshot = group.state.freeze();
+        while (snapshot.nextChunk() != null) {
+            assertThat(snapshot.keptBytes()).isZero();
+        }
+    }
+
+    @Test
+    void aValueThatIsPartlyWrittenIsKeptOnlyOnceItsOwnKeyChanges() {
+        group.send(generated(1, 1).call("map", "sums", "merge", "k", ones(MIB)));
+        GroupState.Snapshot snapshot = group.state.freeze();
+        snapshot.nextChunk();
+
+        group.send(generated(1, 2).call("map", "sums", "merge", "other", 1));
+        assertThat(snapshot.keptBytes()).isLessThan(MIB);
+        group.send(generated(1, 3).call("map", "sums", "remove", "k"));
+        assertThat(snapshot.keptBytes()).isGreaterThan(4 * MIB);
+    }
+
+    @Test
+    void aMergeOfManyKeysAsksForAllItsRoomAtOnce() {
+        Map<String, SparseLongs> vectors = new HashMap<>();
+        IntStream.range(0, 20).forEach(key -> vectors.put("k" + key, ONE_MIB));
+        CallView merge = named("w", 1).call("map", "m", "merge-all", vectors);
+        allow(new Room(MIB, PLENTY, PLENTY, false));
+        assertThat(group.call(merge)).isEqualTo(Status.LATER);
+
+        allow(new Room(group.state.charges().putOff(), PLENTY, PLENTY, false));
+        assertThat(group.call(merge)).isNull();
+    }
+
+    @Test
+    void aNamedClientCanFreeRoomAfterABurstHasOverdrawnTheReserve() {
+        group.send(generated(1, 1).call("queue", "q", "put", "item"));
+        allow(new Room(0, -9 * MIB, -MIB, false));
+        assertThat(group.call(named("w", 1).call("queue", "q", "poll"))).isEqualTo("item");
+        assertThat(group.call(named("w", 2).call("checkpoint", "w", "save", 3, new byte[MIB])))
+                .isNull();
+
+        allow(new Room(0, -17 * MIB, -9 * MIB, false));
+        assertThat(group.call(named("v", 1).call("checkpoint", "v", "save", 2, new byte[MIB])))
+                .isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(named("v", 1).call("checkpoint", "v", "save", 2, new byte[1])))
+                .isNull();
+
+        allow(new Room(0, -25 * MIB, -17 * MIB, false));
+        assertThat(group.call(named("u", 1).call("checkpoint", "u", "save", 2, new byte[1])))
+                .isEqualTo(Status.NO_ROOM);
+    }
+
+    @Test
+    void aDenseMergeThatWidensAnExactSumNeedsRoomForThat() {
+        double[] vector = new double[MIB / Double.BYTES];
+        int sequence = 0;
+        Object result = null;
+        for (int exponent = -1000; exponent < 1000 && result == null; exponent += 100) {
+            allow(new Room(PLENTY, 10 * MIB - group.state.bytes(), PLENTY, false));
+            Arrays.fill(vector, Math.scalb(Math.PI, exponent));
+            result = group.call(generated(1, ++sequence).call("map", "m", "merge", "k", vector));
+            assertThat(group.state.bytes()).isLessThanOrEqualTo(10 * MIB);
+        }
+        assertThat(result).isEqualTo(Status.FULL);
+        assertThat(sequence).isGreaterThan(2);
+    }
+
+    private static float[] ones(int length) {
+        float[] ones = new float[length];
+        Arrays.fill(ones, 1);
+        return ones;
+    }
+
+    private void allow(Room room) {
+        group.state.allow(room);
+        group.full = room.isFull();
+        group.pass(1);
+    }
+}

@@ -1,0 +1,57 @@
+package io.muster.storage.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * One flat folder of files, and a mark kept outside it. A power loss may keep any part of what was not synced: a file's
+ * bytes need {@link Handle#sync}, and its creation, renaming or deletion needs {@link #syncDirectory}.
+ */
+public interface Disk {
+    /** The names of the files, sorted. */
+    List<String> list() throws IOException;
+
+    /** Opens a file, and creates it if it is missing. */
+    Handle open(String name) throws IOException;
+
+    /** Renames a file in one step, in place of any that has the new name. */
+    void rename(String from, String to) throws IOException;
+
+    /** Deletes a file if it exists. */
+    void delete(String name) throws IOException;
+
+    /** The same for a file that nothing needs, which a crash may leave cut short. It goes in steps, and rests between them if it may. */
+    default void deleteGently(String name, BooleanSupplier mayRest) throws IOException {
+        delete(name);
+    }
+
+    void syncDirectory() throws IOException;
+
+    long freeBytes() throws IOException;
+
+    /** When the file system created the folder's files. A copy of them has another time, though a copy of the disk has not. */
+    default long createdAt() {
+        return 0;
+    }
+
+    /** The last mark written for this folder, or for any copy of it, since the machine started, or no bytes. */
+    byte[] readMark() throws IOException;
+
+    /** Replaces the mark, which outlives the process but not the machine, and is never copied with the folder. */
+    void writeMark(byte[] mark) throws IOException;
+
+    /** An open file, used by one thread at a time. */
+    interface Handle extends Closeable {
+        long size() throws IOException;
+
+        /** Reads exactly {@code length} bytes. */
+        void read(long position, byte[] into, int offset, int length) throws IOException;
+
+        /** Writes the first {@code length} bytes of the array, growing the file if need be. */
+        void write(long position, byte[] bytes, int length) throws IOException;
+
+        void sync() throws IOException;
+    }
+}

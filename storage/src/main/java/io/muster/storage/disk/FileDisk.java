@@ -1,0 +1,288 @@
+package io.muster.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A real folder, locked until it is closed. It uses no {@code FileChannel}, which an interrupt would close: bytes go
+ * through {@code RandomAccessFile}, and syncs through {@code AsynchronousFileChannel.force}, which blocks all the same.
+ */
+public final class FileDisk implements Disk, Closeable {
+    private static final String LOCK = "lock";
+    private static final long CHECK_EVERY_NANOS = 1_000_000_000;
+    private static final long FREED_AT_ONCE_BYTES = 1 << 20;
+    private static final long PAGE_BYTES = 4096;
+    private static final long FREEING_REST_FACTOR = 4;
+
+    private final Path folder;
+    private final FileStore volume;
+    private final AsynchronousFileChannel lock;
+    private final long createdAt;
+    private final FolderWatch watch;
+    private final @Nullable MarkFile mark;
+    private final Set<FileHandle> handles = ConcurrentHashMap.newKeySet();
+    private volatile long checkedAt = System.nanoTime();
+
+    /** Creates the folder if it is missing, and fails if another node is using it. */
+    public FileDisk(Path folder) throws IOException {
+        this(folder, ChangeNotices::open);
+    }
+
+    FileDisk(Path folder, Supplier<@Nullable ChangeNotices> notices) throws IOException {
+        createDurably(folder.toAbsolutePath());
+        this.folder = folder.toRealPath();
+        this.volume = Files.getFileStore(this.folder);
+        this.lock = lock(this.folder);
+        try {
+            this.createdAt = Files.readAttributes(this.folder.resolve(LOCK), BasicFileAttributes.class)
+                    .creationTime()
+                    .to(TimeUnit.MICROSECONDS);
+            this.mark = MarkFile.open(this.folder);
+            this.watch = new FolderWatch(this.folder.resolve(LOCK), notices.get());
+        } catch (IOException e) {
+            lock.close();
+            throw e;
+        }
+    }
+
+    /** Removes the mark of a folder that no node is using. Call it before the folder is deleted. */
+    public static void removeMark(Path folder) throws IOException {
+        MarkFile.remove(folder);
+    }
+
+    private static void createDurably(Path folder) throws IOException {
+        Path parent = folder.getParent();
+        if (parent != null && !Files.isDirectory(folder)) {
+            createDurably(parent);
+            Files.createDirectories(folder);
+            syncDirectory(parent);
+        }
+    }
+
+    private static AsynchronousFileChannel lock(Path folder) throws IOException {
+        var channel = AsynchronousFileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+        try {
+            if (channel.tryLock() != null) {
+                return channel;
+            }
+        } catch (OverlappingFileLockException e) {
+            // The channel stays open: closing any descriptor of a file releases this process's lock on it.
+            throw new IOException("the data folder " + folder + " is in use by another node in this process", e);
+        }
+        channel.close();
+        throw new IOException("the data folder " + folder + " is in use by another process");
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (var channel = AsynchronousFileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        syncDirectory(folder);
+    }
+
+    @Override
+    public long createdAt() {
+        return createdAt;
+    }
+
+    @Override
+    public List<String> list() throws IOException {
+        try (var files = Files.list(folder)) {
+            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public Handle open(String name) throws IOException {
+        watch.checkFolder();
+        var handle = new FileHandle(name);
+        handles.add(handle);
+        return handle;
+    }
+
+    @Override
+    public void rename(String from, String to) throws IOException {
+        watch.checkFolder();
+        watch.unwatch(from);
+        watch.unwatch(to);
+        Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+        for (FileHandle handle : handles) {
+            handle.followRename(from, to);
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        watch.checkFolder();
+        watch.unwatch(name);
+        Files.deleteIfExists(folder.resolve(name));
+    }
+
+    /** A file system may tell the drive of freed blocks at once, which holds up every sync for 0.6 ms a MiB. */
+    @Override
+    public void deleteGently(String name, BooleanSupplier mayRest) throws IOException {
+        watch.checkFolder();
+        watch.unwatch(name);
+        Path path = folder.resolve(name);
+        if (Files.exists(path) && Files.getAttribute(path, "unix:nlink").equals(1)) {
+            try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+                for (long left = file.length() - FREED_AT_ONCE_BYTES; left > 0; left -= FREED_AT_ONCE_BYTES) {
+                    long start = System.nanoTime();
+                    file.setLength(left);
+                    if (mayRest.getAsBoolean()) {
+                        LockSupport.parkNanos(FREEING_REST_FACTOR * (System.nanoTime() - start));
+                    }
+                }
+            }
+        }
+        delete(name);
+    }
+
+    /** The store asks this regularly even when idle, so it is also when all the files are looked at. */
+    @Override
+    public long freeBytes() throws IOException {
+        if (System.nanoTime() - checkedAt >= CHECK_EVERY_NANOS) {
+            checkedAt = System.nanoTime();
+            watch.checkAll();
+        }
+        return volume.getUsableSpace();
+    }
+
+    @Override
+    public byte[] readMark() throws IOException {
+        return mark == null ? new byte[0] : mark.read();
+    }
+
+    @Override
+    public void writeMark(byte[] bytes) throws IOException {
+        if (mark != null) {
+            mark.write(bytes);
+        }
+    }
+
+    /** Closes every file and unlocks the folder. The store's executors must have ended first. */
+    @Override
+    public void close() throws IOException {
+        try (lock;
+                mark) {
+            watch.close();
+            for (FileHandle handle : handles) {
+                handle.release();
+            }
+        }
+    }
+
+    private final class FileHandle implements Handle {
+        private final RandomAccessFile file;
+        private final AsynchronousFileChannel syncs;
+
+        private final FolderWatch.Watched watched;
+        private final RecentWrites recentWrites = new RecentWrites();
+        private volatile String name;
+        private long filePointer;
+        private @Nullable Writeback writeback;
+
+        FileHandle(String name) throws IOException {
+            Path path = folder.resolve(name);
+            file = new RandomAccessFile(path.toFile(), "rw");
+            syncs = AsynchronousFileChannel.open(path, WRITE);
+            watched = watch.watch(name);
+            this.name = name;
+        }
+
+        void followRename(String from, String to) {
+            if (name.equals(from)) {
+                name = to;
+                watch.onRenamed(watched, to);
+            }
+        }
+
+        @Override
+        public long size() throws IOException {
+            return file.length();
+        }
+
+        @Override
+        public void read(long position, byte[] into, int offset, int length) throws IOException {
+            moveOver(position, length);
+            file.readFully(into, offset, length);
+        }
+
+        @Override
+        public void write(long position, byte[] bytes, int length) throws IOException {
+            moveOver(position, length);
+            watch.beforeWrite(watched);
+            file.write(bytes, 0, length);
+            watch.afterWrite(watched, position + length);
+            recentWrites.onWrite(position, bytes, length);
+            if (length >= FrameWriter.PIECE_BYTES) {
+                startWriteback(position, length);
+            }
+        }
+
+        /** The last page is left out if the next write goes on in it, as it would then be written twice. */
+        private void startWriteback(long position, int length) {
+            if (writeback == null) {
+                writeback = new Writeback(folder.resolve(name));
+            }
+            writeback.start(position, ((position + length) & -PAGE_BYTES) - position);
+        }
+
+        /** Most reads and writes go on where the last one ended, and need no system call for it. */
+        private void moveOver(long position, int length) throws IOException {
+            if (position != filePointer) {
+                file.seek(position);
+            }
+            filePointer = position + length;
+        }
+
+        @Override
+        public void sync() throws IOException {
+            syncs.force(false);
+            if (!watch.checkAfterSync(watched) && !recentWrites.areStillIn(this)) {
+                throw watch.tampered(watched);
+            }
+            recentWrites.onSynced();
+        }
+
+        @Override
+        public void close() throws IOException {
+            release();
+            watch.onClosed(watched);
+        }
+
+        void release() throws IOException {
+            try (file;
+                    syncs) {
+                handles.remove(this);
+                if (writeback != null) {
+                    writeback.close();
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.muster.storage.disk;
+
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The names of the store's files. Any other file in the folder is left alone. */
+public final class FileNames {
+    public static final String IDENTITY = "identity";
+    public static final String NEXT_IDENTITY = "identity.new";
+
+    private static final String SEGMENT_PREFIX = "log-";
+    private static final String SET_ASIDE_PREFIX = "damaged-";
+    private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
+    private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
+    private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
+
+    private FileNames() {}
+
+    public static String segment(long number) {
+        return String.format(Locale.ROOT, "%s%012d", SEGMENT_PREFIX, number);
+    }
+
+    public static long segmentNumber(String name) {
+        return Long.parseLong(name.substring(SEGMENT_PREFIX.length()));
+    }
+
+    public static String spare(long number) {
+        return "spare-" + number;
+    }
+
+    public static String snapshot(int group, long salt) {
+        return String.format(Locale.ROOT, "snapshot-%d-%016x", group, salt);
+    }
+
+    public static int snapshotGroup(String name) {
+        return Integer.parseInt(name.substring(name.indexOf('-') + 1, name.lastIndexOf('-')));
+    }
+
+    public static long snapshotSalt(String name) {
+        return Long.parseUnsignedLong(name.substring(name.lastIndexOf('-') + 1), 16);
+    }
+
+    public static String setAside(String name) {
+        return SET_ASIDE_PREFIX + name;
+    }
+
+    public static String beforeSetAside(String name) {
+        return name.substring(SET_ASIDE_PREFIX.length());
+    }
+
+    public static boolean isSegment(String name) {
+        return SEGMENT.matcher(name).matches();
+    }
+
+    public static boolean holdsData(String name) {
+        return isSegment(name) || SNAPSHOT.matcher(name).matches();
+    }
+
+    public static boolean isScratch(String name) {
+        return SPARE.matcher(name).matches() || name.equals(NEXT_IDENTITY);
+    }
+
+    public static boolean isSetAside(String name) {
+        return name.startsWith(SET_ASIDE_PREFIX) && holdsData(beforeSetAside(name));
+    }
+}

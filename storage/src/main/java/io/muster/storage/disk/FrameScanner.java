@@ -1,0 +1,126 @@
+package io.muster.storage.disk;
+
+import static io.muster.protocol.LittleEndian.getInt;
+import static io.muster.protocol.LittleEndian.getLong;
+import static io.muster.storage.disk.Framing.HEADER_BYTES;
+import static io.muster.storage.disk.Framing.PREAMBLE_BYTES;
+import static io.muster.storage.disk.Framing.PREAMBLE_CHECKSUM_AT;
+
+import io.muster.protocol.ByteReader;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file's frames in order, up to the first that is not whole. */
+public final class FrameScanner {
+    private static final int READ_BYTES = 256 << 10;
+
+    private final Disk.Handle file;
+    private final long fileBytes;
+    private final ByteReader payload = new ByteReader(new byte[0]);
+    private byte[] window = new byte[0];
+    private long windowStart;
+    private int windowBytes;
+    private long salt;
+    private int version;
+    private long position = PREAMBLE_BYTES;
+
+    private FrameScanner(Disk.Handle file) throws IOException {
+        this.file = file;
+        this.fileBytes = file.size();
+    }
+
+    /** Null if the preamble is damaged. Throws if the file is in a newer format. */
+    public static @Nullable FrameScanner open(Disk.Handle file, String name) throws IOException {
+        var reader = new FrameScanner(file);
+        return reader.readPreamble(name) ? reader : null;
+    }
+
+    private boolean readPreamble(String name) throws IOException {
+        if (fetch(0, PREAMBLE_BYTES) < 0
+                || getInt(window, 0) != Framing.MAGIC
+                || getInt(window, PREAMBLE_CHECKSUM_AT) != Framing.checksum(window, 0, PREAMBLE_CHECKSUM_AT)) {
+            return false;
+        }
+        version = getInt(window, Framing.PREAMBLE_VERSION_AT);
+        if (version < Framing.OLDEST_VERSION || version > Framing.VERSION) {
+            throw new UnusableFolderException(
+                    name + " is in format " + version + ", but this release of Muster reads formats up to "
+                            + Framing.VERSION + ": run the newer release that wrote it");
+        }
+        salt = getLong(window, Framing.PREAMBLE_SALT_AT);
+        return true;
+    }
+
+    int version() {
+        return version;
+    }
+
+    /** Where the frames read so far end. */
+    public FilePosition end() {
+        return new FilePosition(salt, position);
+    }
+
+    /** The next payload, valid until the next call; or null. */
+    public @Nullable ByteReader next() throws IOException {
+        int at = fetch(position, HEADER_BYTES);
+        if (at < 0 || !hasSalt(at) || !hasHeaderChecksum(at, position)) {
+            return null;
+        }
+        int length = getInt(window, at + Framing.LENGTH_AT);
+        int checksum = getInt(window, at + Framing.PAYLOAD_CHECKSUM_AT);
+        int payloadAt = fetch(position + HEADER_BYTES, length);
+        if (payloadAt < 0 || Framing.checksum(window, payloadAt, length) != checksum) {
+            return null;
+        }
+        position += HEADER_BYTES + length;
+        return payload.wrap(window, payloadAt, length);
+    }
+
+    /** Whether a frame was at least begun where reading stopped. */
+    public boolean stoppedAtBrokenFrame() throws IOException {
+        int at = fetch(position, HEADER_BYTES);
+        return at >= 0 && (hasSalt(at) || hasHeaderChecksum(at, position));
+    }
+
+    /** Whether another frame was begun anywhere beyond the place where reading stopped. */
+    public boolean hasLaterFrame() throws IOException {
+        for (long from = position + 1; from + HEADER_BYTES <= fileBytes; ) {
+            int at = fetch(from, HEADER_BYTES);
+            for (; at + HEADER_BYTES <= windowBytes; at++, from++) {
+                if (hasSalt(at) && hasHeaderChecksum(at, from)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean hasSalt(int at) {
+        return getLong(window, at) == salt;
+    }
+
+    private boolean hasHeaderChecksum(int at, long framePosition) {
+        return getInt(window, at + Framing.HEADER_CHECKSUM_AT)
+                == Framing.headerChecksum(window, at, salt, framePosition);
+    }
+
+    /** Brings bytes of the file into the window and returns where they are in it, or -1 if the file lacks them. */
+    private int fetch(long from, int count) throws IOException {
+        if (count < 0 || count > fileBytes - from) {
+            return -1;
+        }
+        long windowEnd = windowStart + windowBytes;
+        if (from >= windowStart && from + count <= windowEnd) {
+            return (int) (from - windowStart);
+        }
+        int kept = from >= windowStart && from < windowEnd ? (int) (windowEnd - from) : 0;
+        int wanted = (int) Math.min(fileBytes - from, Math.max(count, READ_BYTES));
+        byte[] target = wanted > window.length ? new byte[wanted] : window;
+        System.arraycopy(window, windowBytes - kept, target, 0, kept);
+        file.read(from + kept, target, kept, wanted - kept);
+        window = target;
+        windowStart = from;
+        windowBytes = wanted;
+        return 0;
+    }
+}

@@ -1,0 +1,104 @@
+package io.muster.storage.log;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
+import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.Frame;
+
+/** One item in the log. */
+public sealed interface Change {
+    /** The most that a change takes beside its array. */
+    int OVERHEAD_BYTES = 30;
+
+    void encode(ByteWriter out);
+
+    default void addTo(Frame frame) {
+        encode(frame.out);
+    }
+
+    /** At least the bytes it takes in the log. */
+    default long size() {
+        return OVERHEAD_BYTES;
+    }
+
+    static Change decode(ByteReader in) {
+        int tag = in.u8();
+        return switch (tag) {
+            case Append.TAG -> new Append(in.i32(), in.i64(), in.i64(), in.blob());
+            case Save.TAG -> new Save(in.i32(), in.blob());
+            case Adopt.TAG -> new Adopt(in.i32(), FilePosition.decode(in), in.i64(), in.bool());
+            case Erase.TAG -> new Erase(in.i32());
+            case Trim.TAG -> new Trim(in.i64());
+            default -> throw new MalformedException("unknown kind of log item: " + tag);
+        };
+    }
+
+    record Append(int group, long index, long term, byte[] entry) implements Change {
+        static final int TAG = 1;
+
+        @Override
+        public void encode(ByteWriter out) {
+            encodeHead(out).raw(entry);
+        }
+
+        @Override
+        public void addTo(Frame frame) {
+            encodeHead(frame.out);
+            frame.add(entry);
+        }
+
+        private ByteWriter encodeHead(ByteWriter out) {
+            return out.u8(TAG).i32(group).i64(index).i64(term).varint(entry.length);
+        }
+
+        @Override
+        public long size() {
+            return (long) OVERHEAD_BYTES + entry.length;
+        }
+    }
+
+    record Save(int key, byte[] record) implements Change {
+        static final int TAG = 2;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.u8(TAG).i32(key).blob(record);
+        }
+
+        @Override
+        public long size() {
+            return (long) OVERHEAD_BYTES + record.length;
+        }
+    }
+
+    /** A snapshot is known by where it ends: the salt names its file, and the offset shows that none is cut off. */
+    record Adopt(int group, FilePosition snapshot, long index, boolean keepLater) implements Change {
+        static final int TAG = 3;
+
+        @Override
+        public void encode(ByteWriter out) {
+            snapshot.encode(out.u8(TAG).i32(group));
+            out.i64(index).bool(keepLater);
+        }
+    }
+
+    record Erase(int group) implements Change {
+        static final int TAG = 4;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.u8(TAG).i32(group);
+        }
+    }
+
+    /** Says that older segments are not needed, so that their absence is not damage. */
+    record Trim(long firstSegment) implements Change {
+        static final int TAG = 5;
+
+        @Override
+        public void encode(ByteWriter out) {
+            out.u8(TAG).i64(firstSegment);
+        }
+    }
+}

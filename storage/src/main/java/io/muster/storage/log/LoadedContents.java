@@ -1,0 +1,93 @@
+package io.muster.storage.log;
+
+import io.muster.protocol.ByteReader;
+import io.muster.storage.Store;
+import io.muster.storage.Store.LoggedEntry;
+import io.muster.storage.Store.SnapshotCondition;
+import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.FrameScanner;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** The state found at the start, unaffected by later writes. */
+final class LoadedContents implements Store.Contents {
+    private final Disk disk;
+    private final Set<String> files;
+    private final Replay state;
+    private final NavigableMap<Integer, byte[]> records;
+    private final NavigableMap<Integer, FilePosition> snapshots;
+    private final boolean damaged;
+
+    LoadedContents(Disk disk, Set<String> files, Replay state) {
+        this.disk = disk;
+        this.files = files;
+        this.state = state;
+        this.records = new TreeMap<>(state.logIndex().records());
+        this.snapshots = new TreeMap<>(state.logIndex().snapshots());
+        this.damaged = state.logIndex().damaged();
+    }
+
+    @Override
+    public NavigableMap<Integer, byte[]> records() {
+        return records;
+    }
+
+    @Override
+    public boolean damaged() {
+        return damaged;
+    }
+
+    @Override
+    public void readEntries(Consumer<LoggedEntry> entries) {
+        LiveEntries.Filter filter = state.entries().filter();
+        state.segmentEnds().forEach((segment, end) -> {
+            try {
+                if (filter.hasAnyIn(segment)) {
+                    readSegment(segment, end, filter, entries);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot read " + FileNames.segment(segment) + ": " + e.getMessage(), e);
+            }
+        });
+    }
+
+    private void readSegment(long segment, FilePosition end, LiveEntries.Filter filter, Consumer<LoggedEntry> entries)
+            throws IOException {
+        String name = FileNames.segment(segment);
+        try (var file = disk.open(name)) {
+            FrameScanner frames = FrameScanner.open(file, name);
+            if (frames == null || frames.next() == null) {
+                throw new IOException("its start has changed since it was first read");
+            }
+            for (long appends = 0; !frames.end().equals(end); ) {
+                ByteReader frame = frames.next();
+                if (frame == null) {
+                    throw new IOException("it has changed since it was first read");
+                }
+                while (frame.hasMore()) {
+                    if (Change.decode(frame) instanceof Change.Append(int group, long index, long term, byte[] entry)
+                            && filter.isLive(group, index, segment, appends++)) {
+                        entries.accept(new LoggedEntry(group, index, term, entry));
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public SnapshotCondition readSnapshot(int group, Consumer<byte[]> chunks) {
+        FilePosition end = snapshots.get(group);
+        if (end == null) {
+            return SnapshotCondition.ABSENT;
+        }
+        return files.contains(FileNames.snapshot(group, end.salt())) && SnapshotFile.readWhole(disk, group, end, chunks)
+                ? SnapshotCondition.WHOLE
+                : SnapshotCondition.DAMAGED;
+    }
+}

@@ -1,0 +1,137 @@
+package io.muster.storage.log;
+
+import io.muster.storage.Store;
+import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.FrameWriter;
+import io.muster.storage.disk.Mark;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what state a folder holds, and makes the folder agree. It may crash at any step and be run again. */
+final class LogRecovery {
+    private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
+
+    private final Disk disk;
+    private final List<String> files;
+    private final LogScan scan;
+    private final Replay state;
+    private final Set<String> needed = new HashSet<>();
+    private final boolean provenCurrent;
+    private final boolean behindMark;
+    private final long markedLineage;
+
+    /** Reads the folder and changes nothing. */
+    LogRecovery(Disk disk) throws IOException {
+        this.disk = disk;
+        Mark mark = Mark.decode(disk.readMark());
+        files = disk.list();
+        scan = new LogScan(disk, files, mark);
+        state = scan.latestWholeState();
+        state.neededSegments().forEach(segment -> needed.add(FileNames.segment(segment)));
+        state.logIndex()
+                .snapshots()
+                .forEach((group, snapshot) -> needed.add(FileNames.snapshot(group, snapshot.salt())));
+        provenCurrent = mark != null
+                && scan.damage() == null
+                && state.covers(mark)
+                && Set.copyOf(files).containsAll(needed);
+        markedLineage = mark == null ? 0 : mark.lineage();
+        behindMark = mark != null && state.isBehind(mark);
+    }
+
+    /** The last run's lineage if the folder provably holds all that it synced, or else the fresh one. */
+    long lineageOr(long fresh) {
+        return provenCurrent ? markedLineage : fresh;
+    }
+
+    LogIndex logIndex() {
+        return state.logIndex();
+    }
+
+    /** Makes the state durable, clears away all else, and starts this run's first segment. */
+    Store.Contents resume(Segments segments) throws IOException {
+        syncWhatWasFound();
+        deleteAll(FileNames::isScratch);
+        if (scan.damage() == null) {
+            resumeWhole(segments);
+        } else {
+            resumeDamaged(segments);
+        }
+        return new LoadedContents(disk, Set.copyOf(files), state);
+    }
+
+    /** Every file, since a folder that was just copied into place may be only in the page cache. */
+    private void syncWhatWasFound() throws IOException {
+        for (String name : files) {
+            if (needed.contains(name)) {
+                try (var file = disk.open(name)) {
+                    file.sync();
+                }
+            }
+        }
+        disk.syncDirectory();
+    }
+
+    private void resumeWhole(Segments segments) throws IOException {
+        if (scan.newestSegment() > 0) {
+            var newest = disk.open(FileNames.segment(scan.newestSegment()));
+            persistLastFrame(newest);
+            segments.sealLater(new FrameWriter(newest, state.end()));
+        }
+        deleteAll(this::isUnneeded);
+        if (behindMark) {
+            LOG.warn("The data folder is an old copy: this machine has since synced more to it, or to a copy of it");
+            state.logIndex().markDamaged();
+        }
+        startSegment(segments);
+    }
+
+    /** Writes the frame again before syncing it: after a failed sync, pages can be readable and yet never be written. */
+    private void persistLastFrame(Disk.Handle segment) throws IOException {
+        var frame = new byte[Math.toIntExact(state.end().offset() - scan.lastFrameOffset())];
+        segment.read(scan.lastFrameOffset(), frame, 0, frame.length);
+        segment.write(scan.lastFrameOffset(), frame, frame.length);
+        segment.sync();
+    }
+
+    private void resumeDamaged(Segments segments) throws IOException {
+        LOG.warn(
+                "The log is damaged: {}. Going back to the last whole state; later files are kept as damaged-*",
+                scan.damage());
+        var records = state.logIndex().records();
+        scan.nodeRecords().forEach(records::putIfAbsent);
+        IdentityCopy.read(disk, files).forEach(records::putIfAbsent);
+        state.logIndex().markDamaged();
+        deleteAll(FileNames::isSetAside);
+        // The evidence goes only once the new segment says durably that there was damage.
+        startSegment(segments);
+        for (String name : files) {
+            if (isUnneeded(name)) {
+                disk.rename(name, FileNames.setAside(name));
+            }
+        }
+    }
+
+    private void startSegment(Segments segments) throws IOException {
+        segments.inherit(state.neededSegments(), state.end());
+        segments.start(state.logIndex().roll(scan.newestSegment() + 1));
+    }
+
+    private boolean isUnneeded(String name) {
+        return FileNames.holdsData(name) && !needed.contains(name);
+    }
+
+    private void deleteAll(Predicate<String> which) throws IOException {
+        for (String name : files) {
+            if (which.test(name)) {
+                disk.delete(name);
+            }
+        }
+    }
+}

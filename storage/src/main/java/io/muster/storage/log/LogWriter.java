@@ -1,0 +1,114 @@
+package io.muster.storage.log;
+
+import io.muster.storage.disk.Frame;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * Group commit: all the flushes that arrive during one sync become one frame, with one write and one sync. The calling
+ * thread submits jobs, and the log writer's thread does the rest.
+ */
+final class LogWriter {
+    private static final int FULL_FRAME_BYTES = 8 << 20;
+    private static final int FRAMES_PER_LOOK = 256;
+    private static final int BYTES_PER_LOOK = 4 << 20;
+
+    sealed interface Job {}
+
+    /** How much has been written since the load. */
+    record Progress(long writes, long bytes) {}
+
+    /** Changes that are kept or lost together, and the files that are not needed once they are kept. */
+    record Flush(List<Change> changes, List<String> obsoleteFiles, Progress progress) implements Job {}
+
+    record Roll(LogCheckpoint checkpoint) implements Job {}
+
+    private final Segments segments;
+    private final WriterThreads workers;
+    private final Consumer<Progress> onSynced;
+    private final Queue<Job> jobs = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean busy = new AtomicBoolean();
+    private final AtomicBoolean looking = new AtomicBoolean();
+    private final Frame frame = new Frame();
+    private long bytesSinceLook;
+
+    LogWriter(Segments segments, WriterThreads workers, Consumer<Progress> onSynced) {
+        this.segments = segments;
+        this.workers = workers;
+        this.onSynced = onSynced;
+    }
+
+    void submit(Job job) {
+        jobs.add(job);
+        wake();
+    }
+
+    void lookAtFreeSpaceSoon() {
+        if (!looking.getAndSet(true)) {
+            workers.onLogWriter(() -> {
+                looking.set(false);
+                segments.lookAtFreeSpace();
+            });
+        }
+    }
+
+    private void wake() {
+        if (!jobs.isEmpty() && busy.compareAndSet(false, true)) {
+            workers.onLogWriter(this::startNext);
+        }
+    }
+
+    private void startNext() throws IOException {
+        switch (jobs.peek()) {
+            case null -> rest(); // The job that woke us went into the last frame.
+            case Roll roll -> {
+                jobs.remove();
+                segments.start(roll.checkpoint());
+                rest();
+            }
+            case Flush _ -> writeFrame();
+        }
+    }
+
+    private void rest() {
+        busy.set(false);
+        wake();
+    }
+
+    private void writeFrame() throws IOException {
+        var flushes = new ArrayList<Flush>();
+
+        while (frame.size() < FULL_FRAME_BYTES && jobs.peek() instanceof Flush flush) {
+            jobs.remove();
+            flushes.add(flush);
+            flush.changes().forEach(change -> change.addTo(frame));
+        }
+        bytesSinceLook += Math.max(frame.size(), BYTES_PER_LOOK / FRAMES_PER_LOOK);
+        segments.write(frame);
+        frame.reset();
+        // A task of its own, so that a simulator can cut the power between the write and the sync.
+        workers.onLogWriter(() -> syncFrame(flushes));
+    }
+
+    private void syncFrame(List<Flush> flushes) throws IOException {
+        segments.sync();
+        for (Flush flush : flushes) {
+            for (Change change : flush.changes()) {
+                segments.onDurable(change);
+            }
+            flush.obsoleteFiles().forEach(segments::deleteInBackground);
+        }
+        Progress progress = flushes.getLast().progress();
+        workers.onCaller(() -> onSynced.accept(progress));
+        if (bytesSinceLook >= BYTES_PER_LOOK) {
+            bytesSinceLook = 0;
+            segments.lookAtFreeSpace();
+        }
+        rest();
+    }
+}

@@ -1,0 +1,109 @@
+package io.muster.storage.log;
+
+import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.UnwritableDisk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that can still be read in a stopped node's folder, which is never changed. A node goes back to the last state that
+ * it has whole, since its peers have the rest. This may be the last copy, so it also offers what lies past the damage.
+ */
+public final class Remains {
+    private static final Set<String> NO_SIGN_OF_USE = Set.of("lock", "mark", "lost+found");
+
+    private final Disk disk;
+    private final List<String> files;
+    private final LogScan scan;
+
+    public Remains(Disk disk) throws IOException {
+        this.disk = disk;
+        files = disk.list();
+        scan = new LogScan(disk, files, null);
+    }
+
+    /** Whether the folder has files, though no node has ever kept a log in it. */
+    public boolean isForeign() {
+        boolean neverUsed = scan.newestSegment() == 0 && scan.damage() == null;
+        return neverUsed
+                && files.stream().anyMatch(name -> !FileNames.isScratch(name) && !NO_SIGN_OF_USE.contains(name));
+    }
+
+    /** What is wrong with the log, if anything is. */
+    public @Nullable String damage() {
+        boolean notActedOn = scan.latestWholeState().logIndex().damaged();
+        return scan.damage() == null && notActedOn ? "its node found it damaged or out of date" : scan.damage();
+    }
+
+    /** The latest readable record of each negative key. */
+    public NavigableMap<Integer, byte[]> nodeRecords() throws IOException {
+        NavigableMap<Integer, byte[]> records = IdentityCopy.read(disk, files);
+        records.putAll(scan.nodeRecords());
+        return records;
+    }
+
+    /** What a node would start from. */
+    public FrozenStore latestWholeState() {
+        return new FrozenStore(disk, files, scan.latestWholeState());
+    }
+
+    /** Whether a node has started here after damage, and put aside what it could not use. */
+    public boolean hasFilesSetAside() {
+        return files.stream().anyMatch(FileNames::isSetAside);
+    }
+
+    /**
+     * Every unbroken stretch of the log, and every snapshot by itself with no record, among files set aside too. A stretch
+     * may lack a group's first entries.
+     */
+    public List<FrozenStore> fragments() throws IOException {
+        Disk all = new WithFilesSetAside(disk, files);
+        List<String> names = all.list();
+        List<FrozenStore> fragments = new ArrayList<>();
+        for (Replay stretch : new LogScan(all, names, null).chains()) {
+            fragments.add(new FrozenStore(all, names, stretch));
+        }
+        for (String name : names) {
+            if (FileNames.holdsData(name) && !FileNames.isSegment(name)) {
+                try (var file = all.open(name)) {
+                    Replay alone = new Replay();
+                    FilePosition end = new FilePosition(FileNames.snapshotSalt(name), file.size());
+                    alone.logIndex().snapshots().put(FileNames.snapshotGroup(name), end);
+                    fragments.add(new FrozenStore(all, names, alone));
+                }
+            }
+        }
+        return fragments;
+    }
+
+    /** Shows the files that were set aside under the names that they had. */
+    private static final class WithFilesSetAside extends UnwritableDisk {
+        private final Disk disk;
+        private final NavigableMap<String, String> realNames = new TreeMap<>();
+
+        WithFilesSetAside(Disk disk, List<String> files) {
+            this.disk = disk;
+            files.stream()
+                    .filter(FileNames::isSetAside)
+                    .forEach(name -> realNames.put(FileNames.beforeSetAside(name), name));
+            files.stream().filter(FileNames::holdsData).forEach(name -> realNames.put(name, name));
+        }
+
+        @Override
+        public List<String> list() {
+            return List.copyOf(realNames.keySet());
+        }
+
+        @Override
+        public Handle open(String name) throws IOException {
+            return disk.open(realNames.getOrDefault(name, name));
+        }
+    }
+}

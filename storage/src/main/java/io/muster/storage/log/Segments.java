@@ -1,0 +1,138 @@
+package io.muster.storage.log;
+
+import static java.util.Objects.requireNonNull;
+
+import io.muster.storage.StoreSettings;
+import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.Frame;
+import io.muster.storage.disk.FrameWriter;
+import io.muster.storage.disk.Framing;
+import io.muster.storage.disk.FreeSpace;
+import io.muster.storage.disk.Mark;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log's files, and the mark that follows their end. Owned by the log writer. Syncing bytes that replace others takes
+ * about half as long as syncing a file that grew, so freed segments are used again, and a small frame that grows the file
+ * adds zeros for the next ones to replace. Large frames are not, since zeros would double the traffic just when it is heavy.
+ */
+final class Segments {
+    private static final int SMALL_FRAME_BYTES = 16 << 10;
+    private static final int MAX_GROWTH_BYTES = 256 << 10;
+    /** Spares are kept only while the free space is this many times what they may take. */
+    private static final int ROOM_FOR_SPARES = 8;
+
+    private final Disk disk;
+    private final StoreSettings settings;
+    private final Trash trash;
+    private final FreeSpace freeSpace;
+    private final RandomGenerator salts;
+    private final long lineage;
+    private final IdentityCopy identity;
+    private final Deque<Long> live = new ArrayDeque<>();
+    private final Deque<String> spares = new ArrayDeque<>();
+    private @Nullable FrameWriter current;
+    private FilePosition syncedEnd = FilePosition.NOWHERE;
+
+    Segments(
+            Disk disk,
+            StoreSettings settings,
+            WriterThreads workers,
+            FreeSpace freeSpace,
+            RandomGenerator salts,
+            long lineage) {
+        this.disk = disk;
+        this.settings = settings;
+        this.trash = new Trash(disk, workers, freeSpace);
+        this.freeSpace = freeSpace;
+        this.salts = salts;
+        this.lineage = lineage;
+        this.identity = new IdentityCopy(disk);
+    }
+
+    /** Takes over the segments of earlier runs. */
+    void inherit(List<Long> segments, FilePosition end) {
+        live.addAll(segments);
+        syncedEnd = end;
+    }
+
+    /** Names an earlier run's last segment, to be sealed when the next starts. */
+    void sealLater(FrameWriter segment) {
+        current = segment;
+    }
+
+    /** Ends the current segment, all of which is synced, and durably starts the next. */
+    void start(LogCheckpoint checkpoint) throws IOException {
+        String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
+        var next = FrameWriter.begin(disk.open(scratch), Framing.randomNonZero(salts));
+        Frame head = new Frame();
+        new SegmentHead(lineage, syncedEnd, checkpoint).encode(head.out);
+        next.write(head);
+        next.sync();
+        disk.rename(scratch, FileNames.segment(checkpoint.segment()));
+        disk.syncDirectory();
+        if (current != null) {
+            // The seal only helps to notice a missing file, so it is not worth a sync.
+            current.write(new Frame());
+            current.close();
+        }
+        current = next;
+        live.addLast(checkpoint.segment());
+        raiseMark(next.end());
+        identity.onDurable(checkpoint);
+        retireBefore(checkpoint.firstSegment());
+    }
+
+    void write(Frame frame) throws IOException {
+        long growthBytes =
+                frame.size() < SMALL_FRAME_BYTES ? Math.min(MAX_GROWTH_BYTES, settings.segmentBytes() / 4) : 0;
+        requireNonNull(current).write(frame, (int) growthBytes);
+    }
+
+    void sync() throws IOException {
+        requireNonNull(current).sync();
+        raiseMark(current.end());
+    }
+
+    /** Does what had to wait until a change was synced. */
+    void onDurable(Change change) throws IOException {
+        if (change instanceof Change.Save save) {
+            identity.onDurable(save);
+        } else if (change instanceof Change.Trim trim) {
+            retireBefore(trim.firstSegment());
+        }
+    }
+
+    private void raiseMark(FilePosition end) throws IOException {
+        syncedEnd = end;
+        disk.writeMark(new Mark(lineage, end).encode());
+    }
+
+    private void retireBefore(long firstSegment) throws IOException {
+        while (live.getFirst() < firstSegment) {
+            long number = live.removeFirst();
+            disk.rename(FileNames.segment(number), FileNames.spare(number));
+            spares.addLast(FileNames.spare(number));
+        }
+        lookAtFreeSpace();
+    }
+
+    /** Also lets go of the spares that there is no room for. */
+    void lookAtFreeSpace() throws IOException {
+        boolean roomy = freeSpace.look() / ROOM_FOR_SPARES / settings.segmentBytes() >= settings.spareSegments();
+        while (spares.size() > (roomy ? settings.spareSegments() : 0)) {
+            deleteInBackground(spares.removeFirst());
+        }
+    }
+
+    void deleteInBackground(String name) {
+        trash.add(name);
+    }
+}

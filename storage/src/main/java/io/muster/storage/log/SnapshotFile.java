@@ -1,0 +1,178 @@
+package io.muster.storage.log;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.protocol.ByteReader;
+import io.muster.storage.Store;
+import io.muster.storage.disk.Disk;
+import io.muster.storage.disk.FileNames;
+import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.Frame;
+import io.muster.storage.disk.FrameScanner;
+import io.muster.storage.disk.FrameWriter;
+import io.muster.storage.disk.FreeSpace;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot being written, one frame to a chunk. Until the log adopts it, a restart deletes it. */
+final class SnapshotFile implements Store.SnapshotWriter {
+    /** On a busy disk each sync waits its turn, so a snapshot that is behind makes fewer. */
+    private static final int BEHIND_SYNC_FACTOR = 8;
+
+    private enum Stage {
+        WRITING,
+        FINISHING,
+        FINISHED,
+        ADOPTED,
+        ABANDONED
+    }
+
+    private final Disk disk;
+    private final WriterThreads workers;
+    private final FreeSpace freeSpace;
+    private final long syncBytes;
+    private final int group;
+    private final long salt;
+
+    private final AtomicLong backlogBytes = new AtomicLong();
+
+    // Changed only by the calling thread.
+    private volatile Stage stage = Stage.WRITING;
+    private FilePosition end = FilePosition.NOWHERE;
+
+    // Owned by the snapshot writer's thread.
+    private @Nullable FrameWriter file;
+    private long unsyncedBytes;
+
+    SnapshotFile(Disk disk, WriterThreads workers, FreeSpace freeSpace, long syncBytes, int group, long salt) {
+        this.disk = disk;
+        this.workers = workers;
+        this.freeSpace = freeSpace;
+        this.syncBytes = syncBytes;
+        this.group = group;
+        this.salt = salt;
+    }
+
+    @Override
+    public void write(byte[] chunk) {
+        invariant(stage == Stage.WRITING, "a snapshot is written only until it is finished or abandoned");
+        backlogBytes.addAndGet(chunk.length);
+        workers.inBackground(() -> {
+            if (stage != Stage.ABANDONED) {
+                writeChunk(chunk);
+            }
+            backlogBytes.addAndGet(-chunk.length);
+            workers.onCaller(() -> {}); // Wakes the caller, which may be waiting for room.
+        });
+    }
+
+    @Override
+    public long backlogBytes() {
+        return backlogBytes.get();
+    }
+
+    @Override
+    public void finish() {
+        if (stage != Stage.WRITING) {
+            return;
+        }
+        stage = Stage.FINISHING;
+        workers.inBackground(() -> {
+            if (stage != Stage.ABANDONED) {
+                FilePosition durableEnd = syncAndClose();
+                workers.onCaller(() -> onFinished(durableEnd));
+            }
+        });
+    }
+
+    private void onFinished(FilePosition durableEnd) {
+        if (stage == Stage.FINISHING) {
+            stage = Stage.FINISHED;
+            end = durableEnd;
+        }
+    }
+
+    @Override
+    public boolean isFinished() {
+        return stage == Stage.FINISHED || stage == Stage.ADOPTED;
+    }
+
+    @Override
+    public void readBack(Consumer<byte[]> chunks) {
+        invariant(isFinished(), "a snapshot is read once it is finished");
+        if (!readWhole(disk, group, end, chunks)) {
+            throw new UncheckedIOException(
+                    new IOException(FileNames.snapshot(group, salt) + " does not hold what was just written to it"));
+        }
+    }
+
+    /** Returns whether the file was whole. */
+    static boolean readWhole(Disk disk, int group, FilePosition end, Consumer<byte[]> chunks) {
+        String name = FileNames.snapshot(group, end.salt());
+        try (var file = disk.open(name)) {
+            FrameScanner frames = FrameScanner.open(file, name);
+            if (frames == null || frames.end().salt() != end.salt()) {
+                return false;
+            }
+            for (ByteReader chunk = frames.next(); chunk != null; chunk = frames.next()) {
+                chunks.accept(chunk.raw(chunk.remaining()));
+            }
+            return frames.end().equals(end);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read " + name + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public void abandon() {
+        invariant(stage != Stage.ADOPTED, "an adopted snapshot is not abandoned");
+        stage = Stage.ABANDONED;
+        workers.inBackground(() -> {
+            if (file != null) {
+                file.close();
+                disk.delete(FileNames.snapshot(group, salt));
+                freeSpace.look();
+            }
+        });
+    }
+
+    /** Hands the file over to the log, and returns where it ends. */
+    FilePosition adopt(int adopter) {
+        invariant(adopter == group, "a snapshot is adopted by its own group", group, adopter);
+        invariant(stage == Stage.FINISHED, "a snapshot is adopted once, when it is finished");
+        stage = Stage.ADOPTED;
+        return end;
+    }
+
+    private void writeChunk(byte[] chunk) throws IOException {
+        file().write(new Frame().add(chunk));
+        unsyncedBytes += chunk.length;
+        boolean behind = backlogBytes.get() > syncBytes;
+        if (unsyncedBytes >= (behind ? BEHIND_SYNC_FACTOR : 1) * syncBytes) {
+            sync();
+        }
+    }
+
+    private FilePosition syncAndClose() throws IOException {
+        sync();
+        file().close();
+        disk.syncDirectory();
+        return file().end();
+    }
+
+    private void sync() throws IOException {
+        file().sync();
+        unsyncedBytes = 0;
+        freeSpace.look();
+    }
+
+    private FrameWriter file() throws IOException {
+        if (file == null) {
+            file = FrameWriter.begin(disk.open(FileNames.snapshot(group, salt)), salt);
+        }
+        return file;
+    }
+}

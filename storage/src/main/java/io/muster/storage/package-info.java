@@ -1,0 +1,2 @@
+/** A node's durable data, as the node sees it. */
+package io.muster.storage;

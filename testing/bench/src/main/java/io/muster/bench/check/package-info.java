@@ -1,0 +1,2 @@
+/** Checks a workload's answers in constant memory. */
+package io.muster.bench.check;

@@ -1,0 +1,2 @@
+/** Timings, and the report that holds them. */
+package io.muster.bench.measure;

@@ -1,0 +1,2 @@
+/** Times every method of every object. */
+package io.muster.bench.methods;

@@ -1,0 +1,2 @@
+/** What a benchmark is asked to run. */
+package io.muster.bench.options;

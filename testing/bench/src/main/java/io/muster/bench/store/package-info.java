@@ -1,0 +1,2 @@
+/** How workloads reach a cluster. */
+package io.muster.bench.store;

@@ -1,0 +1,2 @@
+/** The workloads, and what drives their calls. */
+package io.muster.bench.workload;

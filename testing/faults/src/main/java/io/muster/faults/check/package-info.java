@@ -1,0 +1,2 @@
+/** Checks a record of calls against the promises. */
+package io.muster.faults.check;

@@ -1,0 +1,2 @@
+/** The loads that run while faults strike. */
+package io.muster.faults.load;

@@ -1,0 +1,2 @@
+/** A proxy that cuts the ways between nodes. */
+package io.muster.faults.net;

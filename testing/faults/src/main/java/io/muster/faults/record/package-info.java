@@ -1,0 +1,2 @@
+/** Records what clients send and get back. */
+package io.muster.faults.record;

@@ -1,0 +1,200 @@
+package io.muster.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.muster.cli.local.JvmFlags;
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
+import io.muster.cli.local.SparePorts;
+import io.muster.client.Muster;
+import io.muster.server.net.Address;
+import io.muster.storage.disk.FileDisk;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.IOStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Data folders that released versions wrote must open whole. Add one for each new format, and never rewrite one. */
+@Timeout(300)
+class ReleasedDataIT {
+    /** Made by {@code scripts/record-0.1.0-data} and {@code scripts/record-released-data}. */
+    enum Release {
+        V0_1_0("0.1.0", "127.12.0.%d:10500"),
+        V0_2_0("0.2.0", "127.12.1.%d:15000");
+
+        private final String version;
+        private final String addresses;
+
+        Release(String version, String addresses) {
+            this.version = version;
+            this.addresses = addresses;
+        }
+
+        Path file(String name) {
+            return Path.of("src/test/resources/data-" + version + "-clusters", name);
+        }
+
+        Address address(int node) {
+            return Address.parse(addresses.formatted(node + 1));
+        }
+
+        void assertAnswers(String cluster, String name) {
+            List<String> answers = new ArrayList<>(RecordedCalls.question(cluster, this == V0_1_0));
+            if (this != V0_1_0) {
+                answers.addAll(RecordedRounds.question(cluster));
+            }
+            assertThat(file(name + ".txt")).hasContent(String.join("\n", answers));
+        }
+    }
+
+    @TempDir
+    Path folder;
+
+    /** One node's folder. The last change to the counter and to the map is in its log, and the rest in snapshots. */
+    @Test
+    @Timeout(120)
+    void aFolderOfVersion010OpensWithItsObjectsRecordsAndWaiters() throws Exception {
+        NodeProcess node = new NodeProcess(0, folder, Address.parse("127.0.0.1:" + SparePorts.reserve()));
+        Files.createDirectories(node.data());
+        try (Stream<Path> files = Files.list(Path.of("src/test/resources/data-0.1.0"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, node.data().resolve(file.getFileName()));
+            }
+        }
+        giveOwnMark(node);
+        node.start(JvmFlags.forOneOf(3, false), List.of());
+        try (Muster muster = clientOf(node).connect();
+                Muster night = clientOf(node).namespace("night").connect();
+                Muster ada = clientOf(node).clientName("ada").connect();
+                Muster bob = clientOf(node).clientName("bob").connect()) {
+            assertThat(ada.withSequence(1).call("counter", "trees", "add", 41)).isEqualTo(41L);
+            assertThatThrownBy(() -> ada.call("counter", "trees", "add", 41)).hasMessageContaining("release 0.1.0");
+            assertThat(muster.counter("trees").get()).isEqualTo(42);
+            assertThat(night.counter("trees").get()).isEqualTo(5);
+            assertThat(muster.map("stats").getLongs("root")).containsExactly(11, 22, 33);
+            assertThat(muster.read("latch", "done", "count")).isEqualTo(1L);
+            assertThat(muster.read("value", "best", "get")).isEqualTo("oak");
+            assertThat(muster.read("queue", "work", "peek")).isEqualTo(7L);
+            assertThat(muster.read("semaphore", "slots", "available")).isEqualTo(1L);
+            assertThat(muster.barrier("step", 2).await()).isZero();
+            assertThat(bob.withSequence(1).barrier("step", 2).await()).isZero();
+        } finally {
+            node.kill();
+            FileDisk.removeMark(node.data());
+        }
+    }
+
+    /** An ordinary one has every kind of call in logs and in snapshots. The others were forced back past splits, which node 0 missed. */
+    @ParameterizedTest
+    @CsvSource({"V0_1_0, ordinary, 3", "V0_1_0, forced, 3", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
+        unpack(release.file(name + ".zip"));
+        List<NodeProcess> nodes = IntStream.range(0, size)
+                .mapToObj(i -> new NodeProcess(i, folder, release.address(i)))
+                .toList();
+        String addresses = nodes.stream().map(NodeProcess::address).collect(Collectors.joining(","));
+        // The addresses are part of the data, so builds that share a machine take turns.
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "muster-data-" + release.version + ".lock");
+        try (FileChannel channel = FileChannel.open(turn, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileLock _ = channel.lock()) {
+            try {
+                for (NodeProcess node : nodes) {
+                    Files.move(
+                            folder.resolve("unpacked/node-" + node.index()),
+                            Files.createDirectories(node.data()),
+                            StandardCopyOption.REPLACE_EXISTING);
+                    giveOwnMark(node);
+                }
+                IOStream.adapt(nodes.parallelStream())
+                        .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
+                new Shell(folder).run("status --wait 60s --cluster", addresses).succeeds();
+                release.assertAnswers(addresses, "answers");
+                String token = release == Release.V0_1_0
+                        ? name + "/early/2"
+                        : Files.readString(release.file("token.txt")).strip();
+                try (Muster muster =
+                        Muster.builder().addresses(addresses).namespace(token).connect()) {
+                    assertThat(muster.counter("chained").get())
+                            .as("through a token of that version")
+                            .isEqualTo(2);
+                }
+            } finally {
+                for (NodeProcess node : nodes) {
+                    node.kill();
+                    FileDisk.removeMark(node.data());
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBackupIsRestoredAsItsReleaseDid(Release release) throws Exception {
+        assertRestores(release, release.file("ordinary.backup"));
+    }
+
+    /** The lone folder has all its calls in its log. The ceded ones disagree, since one of them missed a force. */
+    @ParameterizedTest
+    @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
+        unpack(release.file(name + ".zip"));
+        Path file = folder.resolve("salvaged");
+        Stream<Path> folders = IntStream.range(0, count).mapToObj(i -> folder.resolve("unpacked/node-" + i));
+        new Shell(folder)
+                .run("salvage", Stream.concat(Stream.of(file), folders).toArray())
+                .succeeds();
+        assertRestores(release, file);
+    }
+
+    private void assertRestores(Release release, Path backup) throws Exception {
+        Shell shell = new Shell(folder);
+        Path home = folder.resolve("new");
+        shell.run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", home)
+                .succeeds();
+        LocalCluster cluster = LocalCluster.open(home);
+        try {
+            String address = cluster.addresses().getFirst();
+            shell.run("restore", backup, "--cluster", address).succeeds();
+            release.assertAnswers(address, "restored");
+        } finally {
+            cluster.delete();
+        }
+    }
+
+    /** Otherwise another build's run of the same folder on this machine would make this one an old copy. */
+    private static void giveOwnMark(NodeProcess node) throws IOException {
+        Files.writeString(node.data().resolve("mark"), UUID.randomUUID().toString());
+    }
+
+    private void unpack(Path archive) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> files = Files.walk(zip.getPath("/"))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, Path.of(folder + "/unpacked" + file));
+            }
+        }
+    }
+
+    private static Muster.Builder clientOf(NodeProcess node) {
+        return Muster.builder().addresses(node.address()).pinned();
+    }
+}

@@ -1,0 +1,116 @@
+package io.muster.simulation.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import io.muster.node.replica.GroupReplica;
+import io.muster.placement.map.ReplicaReport;
+import io.muster.simulation.kernel.Violation;
+import io.muster.simulation.kernel.World;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** Holds replicas against one another, and against their own earlier lives. */
+final class ReplicaAudit {
+    private final World world;
+    private final Map<EntryId, List<Copy>> entries = new HashMap<>();
+    private final Map<StateId, Digest> digests = new HashMap<>();
+
+    private final Map<List<Long>, EntryId> firstOfTerm = new HashMap<>();
+    private final Map<Integer, Long> answeredThrough = new HashMap<>();
+    private final Map<Integer, Long> checkedThrough = new HashMap<>();
+
+    record EntryId(int group, long index, long term) {}
+
+    /** An entry in one machine's log. It may count once it is synced and its replica has recovered, or has died. */
+    record Copy(Machine machine, byte[] bytes, BooleanSupplier mayBeDurable) {}
+
+    private record StateId(int group, long index) {}
+
+    private record Digest(long value, String seenOn) {}
+
+    ReplicaAudit(World world) {
+        this.world = world;
+    }
+
+    /** Two logs agree wherever index and term do. An entry that never left its machine may be lost, and replaced. */
+    void appended(EntryId id, Copy copy) {
+        List<Copy> copies = entries.computeIfAbsent(id, _ -> new ArrayList<>(3));
+        copies.removeIf(other -> other.machine.equals(copy.machine) && !Arrays.equals(other.bytes, copy.bytes));
+        for (Copy other : copies) {
+            if (!Arrays.equals(other.bytes, copy.bytes)) {
+                throw new Violation(copy.machine + " and " + other.machine + " logged different bytes as " + id);
+            }
+        }
+        copies.add(copy);
+        firstOfTerm.putIfAbsent(List.of((long) id.group, id.term), id);
+    }
+
+    /** Entries that wait their turn are checked when they commit, as the voters and the primary may change meanwhile. */
+    void committedAhead(ReplicaReport primary, long commit) {
+        EntryId id = new EntryId(primary.group(), commit, primary.term());
+        if (commit > checkedThrough.getOrDefault(id.group, 0L) && entries.containsKey(id)) {
+            requireMajority(id, primary);
+            checkedThrough.put(id.group, commit);
+        }
+    }
+
+    /** P1 at its source. The history would show a breach only if power failed within the next millisecond. */
+    void applying(ReplicaReport primary) {
+        EntryId id = new EntryId(primary.group(), primary.appliedIndex(), primary.term());
+        boolean firstTime = id.index > answeredThrough.getOrDefault(id.group, 0L);
+        answeredThrough.merge(id.group, id.index, Math::max);
+        if (id.index <= checkedThrough.getOrDefault(id.group, 0L)) {
+            return;
+        }
+        if (entries.containsKey(id)) {
+            requireMajority(id, primary);
+        } else if (firstTime) {
+            // An entry of an earlier term is safe only under one of this term.
+            requireMajority(requireNonNull(firstOfTerm.get(List.of((long) id.group, id.term))), primary);
+        }
+    }
+
+    private void requireMajority(EntryId id, ReplicaReport primary) {
+        long durable = entries.getOrDefault(id, List.of()).stream()
+                .filter(copy ->
+                        copy.mayBeDurable.getAsBoolean() && primary.voters().contains(copy.machine.id()))
+                .map(copy -> copy.machine.id())
+                .distinct()
+                .count();
+        if (2 * durable <= primary.voters().size()) {
+            throw new Violation(
+                    id + " was relied on while on the trusted disks of only " + durable + " of " + primary.voters());
+        }
+    }
+
+    void compare(RunningNode node) {
+        if (node.node().contradictions() > 0) {
+            throw new Violation(node + " got a message that contradicts its history");
+        }
+        if (node.status().digestMismatches() > 0) {
+            throw new Violation(node + " found by its own audit that replicas differ");
+        }
+        for (GroupReplica replica : node.node().replicas()) {
+            if (replica.hasState()) {
+                WatchedStates.digest(replica.state())
+                        .ifPresent(digest -> compare(
+                                new StateId(replica.id(), replica.appliedIndex()),
+                                new Digest(digest, node.toString())));
+            }
+        }
+    }
+
+    private void compare(StateId id, Digest digest) {
+        Digest before = digests.putIfAbsent(id, digest);
+        if (before != null && before.value != digest.value) {
+            throw new Violation("replicas differ at " + id + ": " + before + " and " + digest);
+        }
+        if (before != null && !before.seenOn.equals(digest.seenOn)) {
+            world.tally().count("digests compared");
+        }
+    }
+}

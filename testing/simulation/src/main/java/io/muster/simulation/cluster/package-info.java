@@ -1,0 +1,2 @@
+/** Simulated machines, networks and clients around real nodes. */
+package io.muster.simulation.cluster;

@@ -1,0 +1,2 @@
+/** Chooses faults and carries them out. */
+package io.muster.simulation.fault;

@@ -1,0 +1,2 @@
+/** Simulated time, threads and chance. */
+package io.muster.simulation.kernel;

@@ -1,0 +1,2 @@
+/** The work that a seed draws. */
+package io.muster.simulation.workload;

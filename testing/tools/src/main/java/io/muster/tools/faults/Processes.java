@@ -1,0 +1,54 @@
+package io.muster.tools.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.cli.common.ThisProgram;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs other programs, and this one again. */
+final class Processes {
+    /** For a JVM that ends too soon to gain from the optimizing compiler. */
+    static final List<String> BRIEF_JVM = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx128m");
+
+    record Outcome(int status, String output) {}
+
+    private Processes() {}
+
+    /** The command line that runs {@code muster} in a new JVM. */
+    static List<String> muster(List<String> jvmFlags, List<String> arguments) {
+        return java(jvmFlags, "io.muster.tools.ToolsCommand", arguments);
+    }
+
+    static List<String> java(List<String> jvmFlags, Class<?> main, List<String> arguments) {
+        return java(jvmFlags, main.getName(), arguments);
+    }
+
+    private static List<String> java(List<String> jvmFlags, String main, List<String> arguments) {
+        return Stream.of(
+                        List.of(ThisProgram.JAVA, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData"),
+                        jvmFlags,
+                        List.of("-cp", System.getProperty("java.class.path"), main),
+                        arguments)
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    static Outcome run(List<String> command) throws IOException {
+        return outcomeOf(start(command));
+    }
+
+    static Outcome signal(String name, long pid) throws IOException {
+        return run(List.of("sh", "-c", "kill -s " + name + " " + pid));
+    }
+
+    static Process start(List<String> command) throws IOException {
+        return new ProcessBuilder(command).redirectErrorStream(true).start();
+    }
+
+    static Outcome outcomeOf(Process process) throws IOException {
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        return new Outcome(process.onExit().join().exitValue(), output.strip());
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands that test and measure Muster. */
+package io.muster.tools;

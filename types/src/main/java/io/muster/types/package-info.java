@@ -1,0 +1,2 @@
+/** Screens, loads and runs deployed jars. */
+package io.muster.types;
