@@ -163,6 +163,34 @@ were no use, as we skew them on purpose. Bracketing a barrier's opening before a
 drift, to under 4 ms on one machine. Three parts of 4 cores swapped and judged 11.6 million calls in 15 s. The hot counter's
 calls all go to one part, which limits a run to some minutes.
 
+## Cohorts on a real network
+
+[Cohorts](cohorts.md) were designed on three nodes of one machine. On 48 they did their own job exactly: a node sent 97 totals a round, about the
+number of maps that its 250 merges touch. Small rounds gained a seventh, and a small allreduce took half the time. Large rounds got
+worse, and then collapsed: 3.7 s at 64 KiB and up to 24 s at 256 KiB, on machines that were two thirds idle. There were two causes.
+
+- **Totals waited for an entry that never came.** A primary logs held totals only when its last ones are committed, and it noted their
+  index after a large run had already been proposed, so one too high. On three nodes some other call always comes soon. Among 48, a
+  group with one map hears nothing more until the total's own resend, 4 s later. Fixing that alone took 256 KiB from over 10 s to 3.4.
+- **A spoiled sum was made again.** A worker that changes nodes leaves a copy in its old node's total, and a node that changes ways sends its
+  totals twice. The primary's sum of many nodes' totals then cannot run. Its senders were told `LATER`, as for an overload, so they paused for
+  up to a second and were added up again, copy included. They are now told to come apart, and do so at once.
+
+**Wrong guesses,** in order: the throttle, a leak in the count of held bytes, room for a total's growth, and impatient clients. All answer
+`LATER` or cause copies, and the metrics count those under one name. Clients with a patience of 20 s collapsed just the same. What found the
+causes was a counter for each reason, printed each second on each node: the bounces came on all nodes in the same second, every four seconds.
+
+Before primaries waited by count, a setting was changed on all nodes every 3 s within one run. None of these moved a round by more than the noise:
+
+| Tried | 4 KiB | 64 KiB |
+|---|---|---|
+| As it was | 133 | 356 |
+| No junctions; always junctions | 135; 137 | the same; 359 |
+| A junction waits a fifth as long; four times as long | 140; 141 | |
+| A timed wait at the primary, as in the release; four times as long | | 357; 357 |
+
+Fresh nodes need a minute of large rounds to warm up: that run went from 800 ms to 320. A short comparison mostly measures which side is warmer.
+
 ## The next idea for each miss
 
 | Miss | Next |
