@@ -46,6 +46,16 @@ On a machine that others kept busy, with heaps of 1 GiB:
 | 100 MiB of data, 70 s | Logs of 4 GB, and growing | The largest folder was 772 MiB. All 30,925 merges succeeded. |
 | 250 MiB of data, a node down for 10 s | Never caught up | One snapshot of 192 MB in 1.7 s. Merges went on at about 400 a second, and no log passed 443 MiB. |
 
+## Half an hour of each load
+
+[Four soaks](../docs/storage.md#when-senders-are-slowed) ran side by side, each on a virtual machine of its own, and all passed at the first full
+attempt. They ran before primaries waited by count for large totals. Logs stayed under 443 MiB, and a wiped node was refilled as fast as a restarted one.
+
+- **The allreduce passed by 1 ms.** Its median went from 81 ms in the eighth minute to 182 in the twenty-second, and back to 130. Heap and disk were
+  level, and the time came down again with no fault to explain it, so we suspect the host. We did not record stolen time, so that is not shown.
+- **The first attempt failed at the first restart, on all four.** The rig picks ports from 20000 up, and those machines give outgoing connections
+  ports from 16384. One of the 6,000 workers took the dead node's port. `--port 9000` avoided it.
+
 ## What went wrong on the way
 
 - **A floor of 500 KB/s for each group** let a slow backup's log reach 28 MB for a limit of 24 in `SteadyStateTest`. The floor is now in
