@@ -195,7 +195,12 @@ final class RecordedRounds {
                     () -> muster.allreduce("gradient", WORKERS).total(round));
         }
         note("unfilled", () -> muster.allreduce("unfilled", WORKERS).status().get("missing"));
-        muster.allreduce("unfilled", WORKERS).contribute(1, 0, new double[LENGTH]); // A repeat, which does not count.
+        try {
+            muster.allreduce("unfilled", WORKERS).contribute(1, 0, new double[LENGTH]);
+        } catch (DidNotHappenException refusal) {
+            // A repeat that differs is refused, or ignored in a round of version 0.2.0. The total shows that it did not
+            // count.
+        }
         note("unfilled", () -> muster.allreduce("unfilled", WORKERS).reduce(0, 0, doubles(0, 0)));
         note("broken", () -> muster.allreduce("broken", 2).reduce(1, 0, longs(1)));
     }

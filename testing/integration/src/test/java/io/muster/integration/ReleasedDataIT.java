@@ -39,7 +39,8 @@ class ReleasedDataIT {
     /** Made by {@code scripts/record-0.1.0-data} and {@code scripts/record-released-data}. */
     enum Release {
         V0_1_0("0.1.0", "127.12.0.%d:10500"),
-        V0_2_0("0.2.0", "127.12.1.%d:15000");
+        V0_2_0("0.2.0", "127.12.1.%d:15000"),
+        FORMAT_3("format-3", "127.12.1.%d:15000");
 
         private final String version;
         private final String addresses;
@@ -105,7 +106,13 @@ class ReleasedDataIT {
 
     /** An ordinary one has every kind of call in logs and in snapshots. The others were forced back past splits, which node 0 missed. */
     @ParameterizedTest
-    @CsvSource({"V0_1_0, ordinary, 3", "V0_1_0, forced, 3", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    @CsvSource({
+        "V0_1_0, ordinary, 3",
+        "V0_1_0, forced, 3",
+        "V0_1_0, ceded, 6",
+        "V0_2_0, ordinary, 3",
+        "FORMAT_3, ordinary, 3"
+    })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
         unpack(release.file(name + ".zip"));
         List<NodeProcess> nodes = IntStream.range(0, size)
@@ -113,7 +120,7 @@ class ReleasedDataIT {
                 .toList();
         String addresses = nodes.stream().map(NodeProcess::address).collect(Collectors.joining(","));
         // The addresses are part of the data, so builds that share a machine take turns.
-        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "muster-data-" + release.version + ".lock");
+        Path turn = Path.of(System.getProperty("java.io.tmpdir"), "muster-data-" + release.address(0) + ".lock");
         try (FileChannel channel = FileChannel.open(turn, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock _ = channel.lock()) {
             try {
@@ -154,7 +161,7 @@ class ReleasedDataIT {
 
     /** The lone folder has all its calls in its log. The ceded ones disagree, since one of them missed a force. */
     @ParameterizedTest
-    @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3"})
+    @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3", "FORMAT_3, ordinary, 3"})
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
         unpack(release.file(name + ".zip"));
         Path file = folder.resolve("salvaged");
