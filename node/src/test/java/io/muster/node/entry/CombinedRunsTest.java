@@ -86,7 +86,7 @@ class CombinedRunsTest {
         IntStream.range(0, 4).forEach(_ -> merge("k", counts()));
         byte[] combined = atPrimary(atHome(calls.subList(0, 2)), atHome(calls.subList(2, 4)));
         Outcome outcome = new Outcome(List.of(singly(calls.subList(0, 1)), combined));
-        assertThat(outcome.statuses()).containsExactly(Status.OK, Status.LATER, Status.LATER);
+        assertThat(outcome.statuses()).containsExactly(Status.OK, Status.RESEND_ALONE, Status.RESEND_ALONE);
     }
 
     @Test
