@@ -3,6 +3,7 @@ package io.muster.node;
 import io.muster.node.env.NodeClock;
 import io.muster.node.flow.NodeCondition;
 import io.muster.node.relay.Sessions;
+import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
 import io.muster.placement.map.ClusterMap;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 
 /** Decides whether the node takes calls, and when it sends its clients elsewhere. */
 final class Readiness {
-    /** A node that hears no peer for this long after its start goes by its own cluster time. */
+    /** A node that hears no peer for this long after its start takes the calls that need no stamp. */
     private static final long START_ALONE_MILLIS = 1000;
 
     /** Time for a stopping node's last clients to move, and then again for its last replies to get out. */
@@ -26,7 +27,9 @@ final class Readiness {
     private final Relays relays;
     private final CatchUp catchUp = new CatchUp();
     private volatile boolean serving;
+    private volatile boolean knowsTime;
     private boolean stopping;
+
     private boolean sheddingClients;
 
     /** Whether it served with other nodes before this run, so that it may have much to catch up on. */
@@ -55,11 +58,16 @@ final class Readiness {
         openedAt = clock.now();
         boolean alone = map.get().servingAddresses().size() == 1;
         serving = alone && !groups.all().isEmpty();
+        knowsTime = serving;
         restarted = !alone && groups.all().stream().anyMatch(group -> group.appliedIndex() > LogPosition.BIRTH.index());
     }
 
     /** Every packet brings the cluster's time. */
     void onPeerHeard() {
+        if (!knowsTime) {
+            knowsTime = true;
+        }
+
         if (!serving && !stopping) {
             serving = true;
         }
@@ -73,6 +81,11 @@ final class Readiness {
     /** Any thread may ask. */
     boolean isServing() {
         return serving;
+    }
+
+    /** Any thread may ask. */
+    boolean knowsClusterTime() {
+        return knowsTime;
     }
 
     /** Any thread may ask. */
@@ -91,7 +104,12 @@ final class Readiness {
     void tick(long now) {
         boolean catchingUp = serving && !groups.all().isEmpty() && catchUp.goesOn(groups.isAnyFarBehind(), now);
         condition.setCatchingUp(catchingUp);
-        shedClients(stopping || catchingUp || (restarted && catchUp.isUndecided(now)) || isDraining(), now);
+        if (!knowsTime) {
+            knowsTime = groups.all().stream().anyMatch(GroupReplica::isPrimary);
+        }
+        boolean unready = catchingUp || (restarted && catchUp.isUndecided(now)) || (serving && !knowsTime);
+        shedClients(stopping || unready || isDraining(), now);
+
         if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
             serving = true;
         }

@@ -43,6 +43,11 @@ record RelayGateway(
     }
 
     @Override
+    public boolean knowsClusterTime() {
+        return readiness.knowsClusterTime();
+    }
+
+    @Override
     public boolean isServing() {
         return readiness.isServing();
     }

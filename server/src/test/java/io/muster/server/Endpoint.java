@@ -186,6 +186,11 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
+    public boolean knowsClusterTime() {
+        return true;
+    }
+
+    @Override
     public boolean isServing() {
         return true;
     }

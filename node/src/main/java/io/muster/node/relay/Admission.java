@@ -98,7 +98,7 @@ final class Admission {
         // A first attempt can still take a fresh one.
         boolean stale = call.kind() == CallHeader.GENERATED
                 && !call.isRetry()
-                && Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis;
+                && (!home.knowsClusterTime() || Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis);
         return stale ? STALE : null;
     }
 

@@ -13,7 +13,10 @@ public interface RelayNode {
 
     long clusterTime();
 
-    /** False until the node has learned the cluster's time, and again once it is stopping. */
+    /** False until the node has heard a peer or has become a primary. Its own clock may have stood still for long. */
+    boolean knowsClusterTime();
+
+    /** False while the node is starting, and again once it is stopping. */
     boolean isServing();
 
     /** The largest call whose copies on their way through the node fit beside its state. */

@@ -241,7 +241,7 @@ public final class GroupReplica {
         return primary;
     }
 
-    boolean isPrimary() {
+    public boolean isPrimary() {
         return primary != null;
     }
 

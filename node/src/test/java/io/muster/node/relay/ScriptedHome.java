@@ -89,6 +89,11 @@ final class ScriptedHome implements RelayNode {
     }
 
     @Override
+    public boolean knowsClusterTime() {
+        return true;
+    }
+
+    @Override
     public boolean isServing() {
         return true;
     }

@@ -1,9 +1,11 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Muster;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Moment;
@@ -11,7 +13,10 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExactlyOnceStoriesTest extends Story {
     private static final ModelRequest AWAIT = ModelRequest.of("barrier", TAG + "step", "await", 2);
@@ -43,6 +48,40 @@ class ExactlyOnceStoriesTest extends Story {
         client.process().resume();
         assertReturns(unheard, 1);
         assertReturns(send(GET), 201);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasHeardNoPeerSinceItsStartLetsNoOldStampThrough(boolean wiped) {
+        Cut silence = restartUnheardAfterALongTime(wiped);
+        Answer first = clientOnlyOf(c).call(ADD);
+        world.runFor(SECOND);
+        silence.heal();
+        assertReturns(first, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatHasHeardNoPeerSinceItsStartSendsClientsElsewhere(boolean wiped) {
+        restartUnheardAfterALongTime(wiped);
+        Muster.Builder builder = cluster.builder().addresses(List.of(c.address(), a.address()));
+        assertReturns(
+                cluster.connect("client", builder.preferGivenAddresses(), null).call(ADD), 2);
+    }
+
+    private Cut restartUnheardAfterALongTime(boolean wiped) {
+        if (wiped) {
+            wipe(c);
+        } else {
+            c.crash();
+        }
+        world.runFor(30 * SECOND);
+        add(1);
+        world.runFor(30 * SECOND); // Until the group has forgotten that client, and all stamps before its own.
+        Cut silence = network.hold(around(c));
+        c.start();
+        world.runFor(2 * SECOND);
+        return silence;
     }
 
     @Test
