@@ -18,6 +18,8 @@ from .tracker import USUAL_DEADLINE, RequestTracker
 
 #: Cluster time that is older than this is refreshed before it stamps a call.
 STAMP_LIFE = 5.0
+#: From a node that does not know the cluster's time. No node lets this stamp through, so it can always be replaced.
+_NO_TIME = 1 << 62
 #: A turn that is later than this means that the process was paused, or busy with other things.
 _LATE = 0.05
 _CLOSED = Result(Status.NOT_SENT, "the client is closed")
@@ -188,7 +190,7 @@ class Engine:
             if self._answer_locally(call):
                 continue
             # A stamp may change only while no copy can have got through, or a forgotten call could run again.
-            if call.identity == "generated" and not call.retry:
+            if call.identity == "generated" and (not call.retry or call.stamp == _NO_TIME):
                 if now - channel.cluster_time_at > STAMP_LIFE:
                     # Sent into a connection that died meanwhile, a stale stamp could never be replaced.
                     self.home.silence.ping(channel, now)

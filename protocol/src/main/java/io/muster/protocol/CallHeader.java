@@ -35,6 +35,10 @@ public final class CallHeader {
     public static final int NONCE = 64;
 
     public static final long DEFAULT_NAMESPACE = 0;
+
+    /** From a node that does not know the cluster's time. No node lets this stamp through, so it can always be replaced. */
+    public static final long NO_TIME = 1L << 62;
+
     public static final long NO_WAIT_LIMIT = -1;
 
     // The flags hold a kind's two lower bits as they are, and its third apart.

@@ -172,7 +172,7 @@ final class Call {
 
     /** A stamp may change only while no copy can have got through, or a forgotten call could run again. */
     boolean needsStamp() {
-        return identity == Identity.GENERATED && !retry;
+        return identity == Identity.GENERATED && (!retry || stamp == CallHeader.NO_TIME);
     }
 
     void stamp(GeneratedId current, long clusterTime, Environment environment) {

@@ -157,7 +157,9 @@ public final class Engine {
 
     public synchronized OptionalLong clusterTime() {
         Channel channel = home.current();
-        return channel == null ? OptionalLong.empty() : OptionalLong.of(channel.clusterTime);
+        return channel == null || channel.clusterTime == CallHeader.NO_TIME
+                ? OptionalLong.empty()
+                : OptionalLong.of(channel.clusterTime);
     }
 
     public synchronized Optional<String> node() {

@@ -94,12 +94,15 @@ final class Admission {
         if (call.argumentsLength() > home.largestCallBytes() && !call.isSystem() && !call.isRead() && !mayHaveRun) {
             return refusalForSize(call, call.argumentsLength());
         }
-        // A group could refuse an old stamp as expired, and would keep a future one's client until that time.
-        // A first attempt can still take a fresh one.
-        boolean stale = call.kind() == CallHeader.GENERATED
-                && !call.isRetry()
-                && (!home.knowsClusterTime() || Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis);
-        return stale ? STALE : null;
+        return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;
+    }
+
+    /** A group could refuse an old stamp as expired, and would keep a future one's client until that time. */
+    private boolean needsAnotherStamp(CallView call) {
+        if (call.isRetry()) {
+            return call.stamp() == CallHeader.NO_TIME;
+        }
+        return !home.knowsClusterTime() || Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis;
     }
 
     /** For a call or chain of which only the start has been read. */

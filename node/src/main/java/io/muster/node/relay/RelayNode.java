@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
+import io.muster.protocol.CallHeader;
 import java.util.List;
 
 /** The node, as its relays see it. Any thread may call these methods. */
@@ -15,6 +16,11 @@ public interface RelayNode {
 
     /** False until the node has heard a peer or has become a primary. Its own clock may have stood still for long. */
     boolean knowsClusterTime();
+
+    /** What clients stamp their calls with. */
+    default long announcedTime() {
+        return knowsClusterTime() ? clusterTime() : CallHeader.NO_TIME;
+    }
 
     /** False while the node is starting, and again once it is stopping. */
     boolean isServing();

@@ -143,7 +143,7 @@ public final class Session {
     }
 
     private void pong(boolean inLine) {
-        sendFrame(Frames.PONG, out -> out.varint(relay.home.clusterTime()).bool(inLine && relay.isMakingProgress()));
+        sendFrame(Frames.PONG, out -> out.varint(relay.home.announcedTime()).bool(inLine && relay.isMakingProgress()));
     }
 
     /** The connection is gone. Its calls may still take effect, and its waits stay in their objects. */
@@ -234,7 +234,7 @@ public final class Session {
     private ByteWriter writeReply(ByteWriter out, long requestId, byte[] bytes, int offset, int length) {
         int begun = Frames.begin(out, Frames.REPLY);
         out.varint(requestId)
-                .varint(relay.home.clusterTime())
+                .varint(relay.home.announcedTime())
                 .raw(bytes, offset, length)
                 .endSection(begun);
         return out;
@@ -326,7 +326,7 @@ public final class Session {
         out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         List<String> addresses = home.addresses();
         int count = Math.min(ADDRESSES_OFFERED, addresses.size());
-        out.varint(home.clusterTime()).varint(count);
+        out.varint(home.announcedTime()).varint(count);
         int first = count == 0 ? 0 : random.nextInt(addresses.size());
         for (int i = 0; i < count; i++) {
             out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));
