@@ -48,4 +48,5 @@ def main(run, name, rank, ranks, params, dies_after=None, rows_of=None, reports_
 
 
 if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job inherits one that ignores it.
     main(**json.loads(sys.argv[1]))
