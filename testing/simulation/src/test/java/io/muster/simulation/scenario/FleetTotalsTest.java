@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +20,18 @@ import org.junit.jupiter.api.Test;
 class FleetTotalsTest extends CombiningStory {
     private static final long ONE = 1L << 40;
     private static final long[] VECTOR =
-            LongStream.generate(() -> ONE).limit(4096).toArray();
+            LongStream.generate(() -> ONE).limit(48 << 10).toArray();
+    private static final String ELSEWHERE = tagIn(0, Slots.COUNT / 2);
     private static final long COMPUTING = 200 * MILLISECOND;
 
     private final List<Muster> workers = Stream.of(a, b, c).map(this::workerOn).toList();
     private int rounds;
+
+    /** The barrier has a group of its own, so that no arrival follows a total into its log. */
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(2, 3);
+    }
 
     @BeforeEach
     void makeSomeRounds() {
@@ -50,9 +59,21 @@ class FleetTotalsTest extends CombiningStory {
     }
 
     @Test
+    void soIsEachOfSeveralLateNodes() {
+        List<CompletableFuture<long[]>> reads = new ArrayList<>();
+        for (int early = 1; early < workers.size(); early++) {
+            reads.addAll(beginApart(workers.subList(early - 1, early)));
+            world.runFor(COMPUTING / 2);
+            assertThat(mergesSeen()).isEqualTo(3L * rounds + early);
+        }
+        reads.addAll(beginApart(workers.subList(2, 3)));
+        finish(reads);
+    }
+
+    @Test
     void totalsThatADeadPrimaryHeldCountOnce() {
         List<CompletableFuture<long[]>> reads = beginApart(workers.subList(1, 3));
-        a.crash();
+        primary().crash();
         reads.addAll(beginApart(workers.subList(0, 1)));
         finish(reads);
     }
@@ -67,9 +88,9 @@ class FleetTotalsTest extends CombiningStory {
         List<CompletableFuture<long[]>> reads = new ArrayList<>();
         for (Muster worker : some) {
             reads.add(worker.chainAsync(next -> {
-                next.map("stats").mergeAsync("sums", VECTOR);
-                next.barrier("step", workers.size()).awaitAsync();
-                return next.map("stats").getLongsAsync("sums");
+                next.map(TAG + "stats").mergeAsync("sums", VECTOR);
+                next.barrier(ELSEWHERE + "step", workers.size()).awaitAsync();
+                return next.map(TAG + "stats").getLongsAsync("sums");
             }));
             world.runFor(10 * MILLISECOND);
         }
@@ -83,6 +104,6 @@ class FleetTotalsTest extends CombiningStory {
     }
 
     private long mergesSeen() {
-        return valueOf(clientOf(b).muster().map("stats").getLongsAsync("sums"))[0] / ONE;
+        return valueOf(clientOf(b).muster().map(TAG + "stats").getLongsAsync("sums"))[0] / ONE;
     }
 }
