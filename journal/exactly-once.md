@@ -100,3 +100,15 @@ later call, and filled a cluster that held 3 MB of data.
 A result of 16 KiB or more gets its receipt at once, which covers workers that vanish, unless all who waited share it: that would add a call
 for each worker to every round of an allreduce. The same load now leaves 3 MiB on a node. A worker that is killed between a call and its
 receipt still leaves that result for two minutes.
+
+## A node that does not know the time
+
+The independent check of the promises saw first calls fail as `EXPIRED`. A node that had been down for minutes, or wiped, began to serve
+after hearing no peer for a second, and gave new clients its own old time: 8 of 8 that connected then failed. Such a node now announces a stamp that no node
+lets through, so a client may replace it even in a retry. Three options lost:
+
+- Refusing first attempts there was not enough. A client that left with a call under way kept the old stamp, as a story showed.
+- Withholding the welcome would keep `status` from a lone survivor.
+- Turning a group's `EXPIRED` into `NOT_SENT` at the relay is unsafe if a second copy of the call exists.
+
+Two nodes that were both down for minutes, and hear only each other, still agree on an old time. The call then fails as unknown, and never runs twice.
