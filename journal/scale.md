@@ -174,7 +174,8 @@ worse, and then collapsed: 3.7 s at 64 KiB and up to 24 s at 256 KiB, on machine
   group with one map hears nothing more until the total's own resend, 4 s later. Fixing that alone took 256 KiB from over 10 s to 3.4.
 - **A spoiled sum was made again.** A worker that changes nodes leaves a copy in its old node's total, and a node that changes ways sends its
   totals twice. The primary's sum of many nodes' totals then cannot run. Its senders were told `LATER`, as for an overload, so they paused for
-  up to a second and were added up again, copy included. They are now told to come apart, and do so at once.
+  up to a second and were added up again, copy included. They are now told to come apart, and do so at once. On a second set of
+  machines, 256 KiB then took about 1.4 s.
 
 **Wrong guesses,** in order: the throttle, a leak in the count of held bytes, room for a total's growth, and impatient clients. All answer
 `LATER` or cause copies, and the metrics count those under one name. Clients with a patience of 20 s collapsed just the same. What found the
@@ -190,6 +191,18 @@ Before primaries waited by count, a setting was changed on all nodes every 3 s w
 | A timed wait at the primary, as in the release; four times as long | | 357; 357 |
 
 Fresh nodes need a minute of large rounds to warm up: that run went from 800 ms to 320. A short comparison mostly measures which side is warmer.
+
+## A thousand machines again
+
+Growth was the success: 170 nodes were healthy 35 s after they were started beside three, and 850 after 67 s. The calls were not better than in
+earlier versions, and there was time for only one run of each, on JVMs a minute or two old.
+
+- **The round of 64 KiB collapsed,** as the release's had. The busiest node logged 53 MB a round, where at 170 nodes with a fifth of the workers it logged 3.
+  So totals were no longer being added up. We suspect that elections make second copies, which nobody adds up and which then cause more
+  elections, but we have no counts to show it. The rehearsal at 170 nodes had no hint of it.
+- **The allreduce made two rounds in its measured time.** Six slow disks were logged in that half minute, one of them for 7 s, and 32 changes of primary. Whether the hosts
+  or Muster stalled is not known.
+- **Evenly spread calls** did as well for each node at 170 nodes (1,100 a second) as at 48 equally cold ones (990), and 620 at 850. The 48 reached 1,570 once warm.
 
 ## The next idea for each miss
 
