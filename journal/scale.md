@@ -175,7 +175,8 @@ worse, and then collapsed: 3.7 s at 64 KiB and up to 24 s at 256 KiB, on machine
 - **A spoiled sum was made again.** A worker that changes nodes leaves a copy in its old node's total, and a node that changes ways sends its
   totals twice. The primary's sum of many nodes' totals then cannot run. Its senders were told `LATER`, as for an overload, so they paused for
   up to a second and were added up again, copy included. They are now told to come apart, and do so at once. On a second set of
-  machines, 256 KiB then took about 1.4 s.
+  machines, 256 KiB then took 1.1 to 1.5 s. So the collapse is gone, but large rounds gained nothing here: at either size, two runs of three
+  were 15 to 30% slower than the release. A node holds its totals until its last worker is back, so its uploads and its totals no longer overlap; that is our guess at the cause.
 
 **Wrong guesses,** in order: the throttle, a leak in the count of held bytes, room for a total's growth, and impatient clients. All answer
 `LATER` or cause copies, and the metrics count those under one name. Clients with a patience of 20 s collapsed just the same. What found the
