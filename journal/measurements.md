@@ -1,7 +1,57 @@
-# Earlier measurements
+# Measurements
 
-These are the pages on speed as they stood at version 0.2.0, with every sitting and footnote. [Performance](../docs/performance.md) has
-the current figures.
+[Performance](../docs/performance.md) has the current figures, and the first section here has the runs behind them. The other sections
+are the pages on speed as they stood at version 0.2.0, with every sitting and footnote.
+
+## The runs behind the current figures
+
+The machine and the pinning are those of [Performance](../docs/performance.md#method). "The release" is 442e9e6. Each cell lists three
+runs in their order, and the sides took turns.
+
+### Rounds against the peers
+
+These are of commit 80f58913, under the yardstick's generator, with the claim in a trip of its own on every side. Runs measured 4 s after
+8 s of warm-up, and the floor's 3 s after 4. Every check was exact. Times are the median round in ms, except in the p99 column.
+
+| Histogram | Muster | Its p99 | The release | JRaft | Floor |
+|---|---|---|---|---|---|
+| 32 KiB of doubles | 173.4, 144.3, 152.2 | 312, 187, 191 | 169.6, 171.2, 178.1 | 349.4, 384.3, 411.8 | 51.5, 49.9, 47.3 |
+| 4 KiB of doubles | 88.9, 69.9, 73.1 | 179, 170, 130 | 85.7, 86.4, 82.4 | 75.0, 65.5, 70.5 | 26.2, 24.1, 21.1 |
+| 4 KiB of longs | 70.1, 60.3, 62.3 | 99, 77, 110 | 85.3, 69.3, 67.8 | 48.1, 41.8, 37.1 | 28.1, 21.3, 19.0 |
+| 256 KiB of doubles | 1,478, 1,361, 1,459 | | | | 330, 301, 360 |
+| 32 KiB of doubles, unnamed clients calling one by one | 219.5, 243.9, 208.4 | | | | |
+
+### Small calls and failover
+
+These are of commit 5dcf9666, each side under its own `bench/disrupt` with the arguments shown. No call failed and no check found a
+violation. Every run with a fault had four elections, and the others had none. Times are in ms.
+
+| Arguments | Figure | Muster | The release |
+|---|---|---|---|
+| `kill mix --rate 150000 --parked 6000 --seconds 8` | Worst wait | 293.6, 287.0, 385.8 | 207.5, 195.6, 268.0 |
+| | p99 | 73.3, 78.8, 145.0 | 48.1, 51.0, 72.4 |
+| `silence mix --rate 150000 --parked 6000 --seconds 10` | Worst wait | 733.2, 801.8, 860.7 | 703.5, 636.9, 589.8 |
+| | p99 | 391.2, 396.8, 316.7 | 309.8, 297.0, 289.3 |
+| `none mix --rate 300000 --seconds 20` | p50 | 5.2, 4.2, 3.9 | 4.9, 4.2, 4.2 |
+| | p99 | 23.2, 15.8, 12.2 | 17.0, 11.6, 12.0 |
+| | p99.9 | 34.7, 26.7, 23.8 | 28.6, 19.7, 25.4 |
+| `none hot --seconds 3` | Thousand calls a second | 508, 516, 553 | 563, 523, 516 |
+
+Under both faults, every run's worst wait is longer than any of the release's. These runs do not show the cause.
+
+### Tasks against a barrier
+
+These are from the same sitting, with `bench/disrupt none WORKLOAD --values double --warmup 6 --seconds 3`. There was no failed call,
+violation or election.
+
+| Workload | Median round, ms | p99, ms | MB logged in a round |
+|---|---|---|---|
+| `round --bytes 4096` | 109.1, 88.9, 70.0 | 307, 196, 123 | 5.8, 6.1, 6.0 |
+| `tasks --bytes 4096` | 95.7, 76.8, 74.2 | 136, 109, 176 | 5.3, 5.2, 5.2 |
+| `round --bytes 32768` | 164.5, 166.9, 162.8 | 291, 359, 252 | 15.1, 19.1, 14.4 |
+| `tasks --bytes 32768` | 315.9, 266.0, 271.9 | 397, 341, 317 | 49.3, 48.3, 49.5 |
+
+Allreduce, rounds with spread arrivals, and small calls beside large rounds were not measured in this sitting.
 
 ## Performance
 
