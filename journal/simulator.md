@@ -103,3 +103,14 @@ refill before giving the nodes room for it, and its history lacked the put with 
 | Every node of a seed that is short of memory was restarted before progress was checked. | Each group must first have a primary, or lack only a copy of its state. Nodes are restarted only after a stall of 15 s. | Nothing so far. Demanding a primary outright was wrong: a child's backups may have no room for it. |
 | After two harmed disks, any stuck group passed. | Each stuck group must be on both disks, `trust-disk` is run wherever it is advised and true, and the advice that is left must be a salvage that gives every slot. | Advice that led nowhere, when half of four voters were lost. |
 | `--join` always named two live members. | It is written once. Founders have none. | Two ways for moved nodes never to meet. |
+
+## The campaign from seed 50,000,000, on 052a23cc
+
+Of 100,008 seeds, 99,868 finished, and none gave a wrong answer. One range slowed to a crawl near 50013750 with its heap apparently full. Six seeds made no
+progress after the faults stopped, and all six replay. None is fixed.
+
+| Seeds | What the trace shows |
+|---|---|
+| 50010885, 50061496, 50067417 | Two of a group's three replicas are recovering, so it refuses to serve. We have not shown why the simulated operator does not get it out. |
+| 50026364, 50031371 | Merges of 196 KB meet a queue of 8 KB, and are put off again and again while the log keeps moving. We suspect starvation: a primary admits whoever asks when it has room, and the oldest call pauses longest. Admitting by age is the next idea. |
+| 50042523 | A crowd's parties stay parked on a healthy cluster. The cause is unknown. |
