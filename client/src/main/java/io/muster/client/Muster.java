@@ -219,7 +219,8 @@ public final class Muster implements AutoCloseable {
 
     /**
      * A view of this client whose calls hold no copy of their arrays. Leave an array unchanged until its call's future,
-     * or its chain's, is done. A call never sends other values than it was given: it fails if it would have to.
+     * or its chain's, is done, and a task's until the next task begins or the run ends. A call never sends other values
+     * than it was given: it fails if it would have to.
      */
     public Muster withLentArrays() {
         return new Muster(caller.lending());

@@ -1,7 +1,7 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
-import io.muster.client.engine.Operations;
+import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
@@ -29,7 +29,8 @@ public final class Task {
 
     private final int index;
     private final Consumer<String> onLostWrite;
-    private List<byte[]> writes = new ArrayList<>(2);
+    private final boolean borrows;
+    private List<TaskWrite> writes = new ArrayList<>(2);
     private State state = State.OPEN;
     private boolean last;
 
@@ -39,7 +40,8 @@ public final class Task {
         FAILED
     }
 
-    Task(int index, Consumer<String> onLostWrite) {
+    Task(int index, boolean borrows, Consumer<String> onLostWrite) {
+        this.borrows = borrows;
         this.index = index;
         this.onLostWrite = onLostWrite;
     }
@@ -88,7 +90,7 @@ public final class Task {
             throw new IllegalArgumentException(
                     "a task's writes cannot wait, as " + method + " may: call it through the client");
         }
-        State found = add(Operations.encode(type, name, method, arguments));
+        State found = add(new TaskWrite(borrows, type, name, method, arguments));
         if (found != State.OPEN) {
             String problem = this + " wrote to " + name + " after its work had ended, so the write was lost";
             if (found == State.FINISHED) {
@@ -100,7 +102,7 @@ public final class Task {
     }
 
     /** Takes the write only if it is open. */
-    private synchronized State add(byte[] write) {
+    private synchronized State add(TaskWrite write) {
         if (state == State.OPEN) {
             if (writes.size() == TaskCalls.MAX_WRITES) {
                 throw new DidNotHappenException(
@@ -116,8 +118,8 @@ public final class Task {
     }
 
     /** Returns its writes, or null if it has been given up. */
-    synchronized @Nullable List<byte[]> finish() {
-        List<byte[]> made = state == State.OPEN ? writes : null;
+    synchronized @Nullable List<TaskWrite> finish() {
+        List<TaskWrite> made = state == State.OPEN ? writes : null;
         state = made == null ? state : State.FINISHED;
         writes = List.of();
         return made;

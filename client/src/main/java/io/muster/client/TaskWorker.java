@@ -9,6 +9,7 @@ import io.muster.client.engine.Request;
 import io.muster.client.engine.Request.Kind;
 import io.muster.client.engine.TaskHistory;
 import io.muster.client.engine.TaskLoop;
+import io.muster.client.engine.TaskWrite;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
@@ -233,7 +234,7 @@ final class TaskWorker {
         if (held.isEmpty()) {
             return send(request(Kind.WAIT, "claim", withClaim(count, number))).thenCompose(this::claimed);
         }
-        current = new Task(held.firstTask(), this::onLostWrite);
+        current = new Task(held.firstTask(), caller.lends(), this::onLostWrite);
         return completedFuture(current);
     }
 
@@ -259,7 +260,7 @@ final class TaskWorker {
     }
 
     private CompletableFuture<@Nullable Task> finish(Task task) {
-        List<byte[]> writes = task.finish();
+        List<TaskWrite> writes = task.finish();
         if (writes == null) {
             return failedFuture(new CancellationException());
         }
@@ -278,23 +279,23 @@ final class TaskWorker {
         });
     }
 
-    private static List<List<byte[]>> partsOf(List<byte[]> writes) {
-        List<List<byte[]>> parts = new ArrayList<>(1);
+    private static List<TaskWrite.Several> partsOf(List<TaskWrite> writes) {
+        List<TaskWrite.Several> parts = new ArrayList<>(1);
         int from = 0;
         long bytes = 0;
-        for (int i = 0; i < writes.size(); bytes += writes.get(i++).length) {
-            if (i > from && bytes + writes.get(i).length > PART_BYTES) {
-                parts.add(writes.subList(from, i));
+        for (int i = 0; i < writes.size(); bytes += writes.get(i++).length()) {
+            if (i > from && bytes + writes.get(i).length() > PART_BYTES) {
+                parts.add(new TaskWrite.Several(writes.subList(from, i)));
                 from = i;
                 bytes = 0;
             }
         }
-        parts.add(writes.subList(from, writes.size()));
+        parts.add(new TaskWrite.Several(writes.subList(from, writes.size())));
         return parts;
     }
 
     /** These calls are waits, so they have no deadline for a frozen worker to wake up behind. */
-    private CompletableFuture<Object> submit(int task, List<List<byte[]>> parts, boolean claims) {
+    private CompletableFuture<Object> submit(int task, List<TaskWrite.Several> parts, boolean claims) {
         CompletableFuture<?> writes = parts.size() == 1 ? completedFuture(parts.get(0)) : stage(parts, 0, new long[1]);
         return writes.thenCompose(given -> {
                     Object[] attempt = {count, number, task, given};
@@ -306,7 +307,7 @@ final class TaskWorker {
     }
 
     /** Gives the batch's id, and then every part's receipts. */
-    private CompletableFuture<long[]> stage(List<List<byte[]>> parts, int part, long[] staged) {
+    private CompletableFuture<long[]> stage(List<TaskWrite.Several> parts, int part, long[] staged) {
         if (part == parts.size()) {
             return completedFuture(staged);
         }
@@ -320,18 +321,8 @@ final class TaskWorker {
                 });
     }
 
-    /** Nothing changes the writes, so they are lent and not copied again. */
     private Request<Object> request(Kind kind, String method, @Nullable Object... arguments) {
-        return new Request<>(
-                        caller.engine(),
-                        caller.options(),
-                        kind,
-                        Decoding::anything,
-                        true,
-                        TaskCalls.TYPE,
-                        name,
-                        method,
-                        arguments)
+        return caller.request(kind, Decoding::anything, TaskCalls.TYPE, name, method, arguments)
                 .outsideProgramOrder();
     }
 

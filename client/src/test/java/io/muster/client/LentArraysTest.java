@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.ScriptedCluster.Received;
+import io.muster.client.engine.Operations;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.Status;
@@ -64,6 +65,32 @@ class LentArraysTest {
         assertThat(cluster.next().call().view().name()).hasToString("next");
         cluster.assertNothingSent();
         assertThat(failureOf(merge)).hasMessageContaining("changed while it was lent");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskSendsWhatEachWriteWasGivenOrNothing(boolean reusesTheArray) {
+        var run = muster.tasks("t", 1).runAsync(task -> {
+            task.map("m").merge("a", lent);
+            task.counter("c").add(1);
+            lent[7] += reusesTheArray ? 1 : 0;
+            task.map("m").merge("b", lent);
+            return CompletableFuture.completedFuture(task);
+        });
+        cluster.next().answer(new long[] {0});
+        Received next = cluster.next();
+
+        if (reusesTheArray) {
+            assertThat(next.call().operation()).startsWith("tasks t release");
+            assertThat(failureOf(run)).hasMessageContaining("changed while it was lent");
+        } else {
+            assertThat((List<?>) next.call().arguments().get(3))
+                    .map(write -> (byte[]) write)
+                    .containsExactly(
+                            Operations.encode("map", "m", "merge", "a", original),
+                            Operations.encode("counter", "c", "add", 1),
+                            Operations.encode("map", "m", "merge", "b", original));
+        }
     }
 
     @Test

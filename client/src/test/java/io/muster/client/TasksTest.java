@@ -176,7 +176,7 @@ class TasksTest {
 
     @Test
     void aWaitIsRefusedButNotAnOwnTypesMethodOfTheSameName() {
-        Task task = new Task(0, problem -> {});
+        Task task = new Task(0, false, problem -> {});
         assertThatThrownBy(() -> task.call("queue", "q", "take")).hasMessageContaining("cannot wait");
         task.call("basket", "b", "take");
         assertThat(task.finish()).hasSize(1);

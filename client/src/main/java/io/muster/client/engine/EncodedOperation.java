@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.ValueWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +23,7 @@ final class EncodedOperation {
 
     private final List<Loan> loans;
 
-    private record Loan(int at, Piece piece) {}
+    record Loan(int at, Piece piece) {}
 
     EncodedOperation(
             String type, String object, String method, MethodEffect effect, ValueWriter encoded, boolean borrows) {
@@ -40,6 +41,27 @@ final class EncodedOperation {
         } else {
             own = encoded.toArray();
             loans = List.of();
+        }
+    }
+
+    /** For one that is encoded apart from these pieces. */
+    EncodedOperation(String type, String object, String method, MethodEffect effect, byte[] own, List<Loan> loans) {
+        this.type = type;
+        this.object = object;
+        this.method = method;
+        this.effect = effect;
+        this.own = own;
+        this.loans = loans;
+        length = own.length + loans.stream().mapToInt(loan -> loan.piece.length).sum();
+    }
+
+    /** Makes it part of another operation, which takes over its loans. */
+    void nestIn(ByteWriter outer, List<Loan> outerLoans) {
+        if (loans.isEmpty() && own.length > OutgoingFrame.MAX_COPIED_BYTES) {
+            outerLoans.add(new Loan(outer.size(), Piece.owning(own)));
+        } else {
+            loans.forEach(loan -> outerLoans.add(new Loan(outer.size() + loan.at, loan.piece)));
+            outer.raw(own);
         }
     }
 

@@ -8,10 +8,12 @@ import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
 import io.muster.protocol.ValueWriter;
 import io.muster.protocol.Values;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,9 @@ public final class Operations {
             writeName(names, "a type's name", type);
             writeName(names, "an object's name", name);
             writeName(names, "a method's name", method);
+            if (type.equals(TaskCalls.TYPE) && Arrays.stream(arguments).anyMatch(TaskWrite.Several.class::isInstance)) {
+                return withWrites(names, name, method, arguments);
+            }
             long start = out.size();
             for (Object argument : arguments) {
                 checkSize("a vector's length", vectorLength(argument), maxLength(argument));
@@ -51,6 +56,23 @@ public final class Operations {
             throw new DidNotHappenException(Status.BAD_ARGUMENT, String.valueOf(e.getMessage()));
         }
         return new EncodedOperation(type, name, method, MethodEffect.of(type, method, arguments), out, borrows);
+    }
+
+    private static EncodedOperation withWrites(
+            ByteWriter out, String name, String method, @Nullable Object[] arguments) {
+        int start = out.size();
+        List<EncodedOperation.Loan> loans = List.of();
+        for (Object argument : arguments) {
+            if (argument instanceof TaskWrite.Several writes) {
+                loans = writes.writeTo(out);
+            } else {
+                Values.write(out, argument);
+            }
+        }
+        MethodEffect effect = MethodEffect.of(TaskCalls.TYPE, method, arguments);
+        var operation = new EncodedOperation(TaskCalls.TYPE, name, method, effect, out.toArray(), loans);
+        checkSize("the arguments' size in bytes", operation.length - start, Limits.MAX_PAYLOAD_BYTES);
+        return operation;
     }
 
     static List<@Nullable Object> argumentsOf(byte[] operation) {

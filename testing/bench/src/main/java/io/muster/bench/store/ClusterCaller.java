@@ -120,7 +120,8 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     @Override
     public CompletableFuture<@Nullable Object> runTasks(
             String name, int count, String map, String key, BiFunction<Integer, Merger, CompletableFuture<?>> work) {
-        return muster.tasks(name, count)
+        return muster.withLentArrays()
+                .tasks(name, count)
                 .runThenGetAsync(map, key, task -> work.apply(task.index(), new TaskMerger(task)));
     }
 
