@@ -52,16 +52,24 @@ final class AttemptBatch {
 
     void send(BatcherPort port) {
         long id = newId(port);
-        piles.stage(port, batcher.set, id, 0, members.getFirst().worker, this::moveOn, staged -> {
-            byte[] failure = staged.failure();
-            if (failure == null) {
-                commit(port, id, staged.receipts(), WorkerCall.SEND_AGAIN);
-            } else {
-                // Only this node knows of the batch, so nobody will ask for its commit.
-                new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
-                fail(port, failure);
-            }
-        });
+        List<BatcherPort> helpers =
+                members.stream().map(member -> member.port).distinct().toList();
+        piles.stage(
+                port,
+                helpers,
+                new Upload.Label(batcher.set, id, members.getFirst().worker),
+                0,
+                this::moveOn,
+                staged -> {
+                    byte[] failure = staged.failure();
+                    if (failure == null) {
+                        commit(port, id, staged.receipts(), WorkerCall.SEND_AGAIN);
+                    } else {
+                        // Only this node knows of the batch, so nobody will ask for its commit.
+                        new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
+                        fail(port, failure);
+                    }
+                });
     }
 
     static long newId(BatcherPort port) {

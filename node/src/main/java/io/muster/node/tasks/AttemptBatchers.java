@@ -113,8 +113,9 @@ public final class AttemptBatchers {
         Piles piles = newPiles();
         piles.add(writes);
         List<WorkerCall> callers = List.of(caller);
+        Upload.Label label = new Upload.Label(set, batch, caller.worker);
         caller.port.atEndOfTurn(() ->
-                piles.stage(caller.port, set, batch, part, caller.worker, () -> WorkerCall.moveOn(callers), staged -> {
+                piles.stage(caller.port, List.of(), label, part, () -> WorkerCall.moveOn(callers), staged -> {
                     piles.release();
                     byte[] failure = staged.failure();
                     if (failure == null) {

@@ -1,16 +1,15 @@
 package io.muster.node.tasks;
 
-import io.muster.protocol.ByteWriter;
-import io.muster.state.apply.Staging;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.muster.node.tasks.Upload.Label;
+import io.muster.node.tasks.Upload.Staged;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The writes of some attempts, by step and slot, until they have been staged. Any thread may add to it. */
 final class Piles {
@@ -19,6 +18,8 @@ final class Piles {
 
     /** Mostly for the calls that it becomes. */
     private static final int BYTES_PER_PILE = 768;
+
+    private static final int WORTH_SHARING_BYTES = 1 << 20;
 
     private final Map<Place, Pile> piles = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
@@ -32,10 +33,6 @@ final class Piles {
             return step != other.step ? Integer.compare(step, other.step) : Integer.compare(slot, other.slot);
         }
     }
-
-    /** How staging ended: with a receipt for each piece, or with the result of a call that failed. */
-    @SuppressWarnings("ArrayRecordComponent")
-    record Staged(long[] receipts, byte @Nullable [] failure) {}
 
     Piles(AtomicLong nodeBytes) {
         this.nodeBytes = nodeBytes;
@@ -69,66 +66,43 @@ final class Piles {
         return piles.size();
     }
 
-    /** Stages every piece at once. Nothing more may be added. */
+    /**
+     * Stages every piece at once. Nothing more may be added.
+     *
+     * @param helpers relays that may take a share of the encoding, as all their workers are waiting for it
+     * @param stuck may be run on any of their threads
+     * @param then runs on the port's
+     */
     void stage(
             BatcherPort port,
-            SetAddress set,
-            long batch,
+            Collection<BatcherPort> helpers,
+            Label label,
             int part,
-            long worker,
             Runnable stuck,
             Consumer<Staged> then) {
-        Receipts receipts = new Receipts(then);
-        Map<Place, Pile> inOrder = new TreeMap<>(piles);
-        piles.clear();
+        Upload upload = new Upload(port, label, cut(part), stuck, then);
+        if (bytes() >= WORTH_SHARING_BYTES) {
+            helpers.stream().filter(other -> other != port).forEach(other -> other.execute(() -> upload.sendOn(other)));
+        }
+        upload.start();
+    }
+
+    private List<Upload.Piece> cut(int part) {
+        List<Upload.Piece> pieces = new ArrayList<>(piles.size());
         long firstTurn = 0;
         long nextTurn = (long) part << TURN_BITS;
         int step = -1;
-        for (Place place : List.copyOf(inOrder.keySet())) {
+        for (Map.Entry<Place, Pile> pile : new TreeMap<>(piles).entrySet()) {
+            Place place = pile.getKey();
             firstTurn = place.step == step ? firstTurn : nextTurn;
             step = place.step;
             long turn = firstTurn;
-            for (List<Pile.Entry> piece :
-                    Objects.requireNonNull(inOrder.remove(place)).pieces()) {
-                int size = piece.stream().mapToInt(Pile.Entry::weight).sum()
-                        + set.name().length();
-                ByteWriter call =
-                        set.stagingCall(place.slot, Staging.STAGE, size, batch, turn, set.nameBytes(), worker);
-                piece.forEach(entry -> entry.writeTo(call));
-                port.call(call, stuck, receipts.expect(turn++, place.slot));
+            for (List<Pile.Entry> entries : pile.getValue().pieces()) {
+                pieces.add(new Upload.Piece(turn++, place.slot, entries));
             }
             nextTurn = Math.max(nextTurn, turn);
         }
-        receipts.countDown();
-    }
-
-    /** Collects the tickets. */
-    private static final class Receipts {
-        private final LongArrayList receipts = new LongArrayList();
-        private final Consumer<Staged> then;
-        private byte @Nullable [] failure;
-        private int left = 1;
-
-        Receipts(Consumer<Staged> then) {
-            this.then = then;
-        }
-
-        Consumer<byte[]> expect(long turn, int slot) {
-            left++;
-            return result -> {
-                if (SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof Long ticket) {
-                    new StagedPiece(turn, slot, ticket).addTo(receipts);
-                } else {
-                    failure = result;
-                }
-                countDown();
-            };
-        }
-
-        void countDown() {
-            if (--left == 0) {
-                then.accept(new Staged(receipts.toLongArray(), failure));
-            }
-        }
+        piles.clear();
+        return pieces;
     }
 }
