@@ -87,6 +87,8 @@ record Inbound(
             case LEADERSHIP -> router.onLeadership(peer, in.upTo(Slots.DIRECTORY), Leadership.read(in));
             case PROBE -> junctions.onProbe(peer, way, in);
             case ECHO -> junctions.onEcho(peer, way, in);
+            case END_OF_TOTALS -> combining.onEndOfTotals(peer);
+            case RECEIPT -> combining.reopen(peer);
             case LINK_CLOSED -> router.onLinkClosedAt(peer, in.natural());
             case SNAPSHOT_CHUNK -> ifAdmitted(origin, in, () -> groups.onSnapshotChunk(peer, in));
             case SNAPSHOT_ACK -> ifAdmitted(origin, in, () -> groups.onSnapshotAck(peer, in));

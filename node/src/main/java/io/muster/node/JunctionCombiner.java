@@ -1,64 +1,144 @@
 package io.muster.node;
 
 import io.muster.node.combine.Recombiner;
+import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
-import io.muster.node.link.Junctions;
+import io.muster.node.link.Peers;
+import io.muster.node.link.Topic;
 import io.muster.node.status.PathCounters;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
-/** Adds up the combined calls of the nodes in a junction's row, on their way to a primary. */
+/**
+ * Adds up the combined calls of the nodes in a junction's row, on their way to a primary. A primary gets no more from here
+ * until it has taken the last, so the slower it is, the more is added up for it, however far apart the nodes finish.
+ */
 final class JunctionCombiner {
     /** So that small calls get onto the links between large ones. */
     private static final long BYTES_PER_TURN = 512 << 10;
 
+    /** Less than this costs the primary less than a receipt's wait would cost the round. */
+    private static final long BYTES_PER_RECEIPT = 24 << 10;
+
+    /** A receipt can be lost without a word, as when its sender restarts. */
+    private static final long RECEIPT_MILLIS = 1000;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
 
-    private final Junctions junctions;
+    private final NodeClock clock;
+    private final Peers peers;
     private final PathCounters counters;
-    private final Recombiner recombiner;
+    private final long maxBytes;
+    private final Int2ObjectMap<Outlet> outlets = new Int2ObjectOpenHashMap<>();
+    private final Set<Outlet> holding = new LinkedHashSet<>();
     private final ByteWriter due = new ByteWriter();
+    private long heldBytes;
 
-    JunctionCombiner(NodeClock clock, Junctions junctions, PathCounters counters, long maxBytes) {
-        this.junctions = junctions;
+    JunctionCombiner(NodeClock clock, Peers peers, PathCounters counters, long maxBytes) {
+        this.clock = clock;
+        this.peers = peers;
         this.counters = counters;
-        recombiner = new Recombiner(clock::nanos, maxBytes);
+        this.maxBytes = maxBytes;
     }
 
     void hold(int primary, CallSection calls) {
-        long route = (long) primary << Integer.SIZE | calls.group();
-        counters.add(
-                PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION,
-                recombiner.add(route, calls.bytes(), calls.offset(), calls.length()));
-        while (recombiner.isOverfull()) {
-            passOnNext();
+        Outlet outlet = outlets.computeIfAbsent(primary, Outlet::new);
+        outlet.add(calls);
+        holding.add(outlet);
+        while (heldBytes > maxBytes && !outlet.totals.isEmpty()) {
+            outlet.passOnNext();
         }
     }
 
     void turn() {
-        for (long bytes = 0; bytes < BYTES_PER_TURN && millisUntilDue() == 0; ) {
-            bytes += passOnNext();
+        if (!holding.isEmpty()) {
+            holding.forEach(Outlet::passOnDue);
+            holding.removeIf(outlet -> outlet.totals.isEmpty());
         }
     }
 
-    /** Rounded to the nearest. */
     long millisUntilDue() {
-        return recombiner.isEmpty()
-                ? Long.MAX_VALUE
-                : (recombiner.nanosUntilDue() + NANOS_PER_MILLI / 2) / NANOS_PER_MILLI;
+        long soonest = Long.MAX_VALUE;
+        if (!holding.isEmpty()) {
+            for (Outlet outlet : holding) {
+                soonest = Math.min(soonest, outlet.millisUntilDue());
+            }
+        }
+        return soonest;
     }
 
-    private int passOnNext() {
-        long route = recombiner.takeNext(due);
-        int bytes = due.size();
-        if (bytes > 0) {
-            junctions.sendDirectly(
-                    (int) (route >>> Integer.SIZE),
-                    new CallSection((int) route, Envelopes.Kind.COMBINED, due.array(), 0, bytes));
+    /** At the primary, which has taken what came before. */
+    void onEndOfTotals(int junction) {
+        peers.begin(junction, Lane.DATA, Topic.RECEIPT);
+    }
+
+    /** The primary has taken what it was sent, or never will. */
+    void reopen(int primary) {
+        Outlet outlet = outlets.get(primary);
+        if (outlet != null) {
+            outlet.shutUntil = 0;
         }
-        due.refill();
-        return bytes;
+    }
+
+    /** What is held for one primary. */
+    private final class Outlet {
+        final int primary;
+        final Recombiner totals = new Recombiner(clock::nanos);
+        long bytesSinceReceipt;
+        long shutUntil;
+
+        Outlet(int primary) {
+            this.primary = primary;
+        }
+
+        void add(CallSection calls) {
+            heldBytes -= totals.bytes();
+            counters.add(
+                    PathEvent.COMBINED_CALLS_ADDED_AT_JUNCTION,
+                    totals.add(calls.group(), calls.bytes(), calls.offset(), calls.length()));
+            heldBytes += totals.bytes();
+        }
+
+        /** Rounded to the nearest. */
+        long millisUntilDue() {
+            return totals.isEmpty()
+                    ? Long.MAX_VALUE
+                    : Math.max(
+                            shutUntil - clock.now(), (totals.nanosUntilDue() + NANOS_PER_MILLI / 2) / NANOS_PER_MILLI);
+        }
+
+        void passOnDue() {
+            int largest = 0;
+            for (long sent = 0; sent < BYTES_PER_TURN && millisUntilDue() == 0; ) {
+                int bytes = passOnNext();
+                sent += bytes;
+                largest = Math.max(largest, bytes);
+            }
+            if (largest > 0 && bytesSinceReceipt >= BYTES_PER_RECEIPT) {
+                bytesSinceReceipt = 0;
+                peers.begin(primary, Peers.laneFor(largest), Topic.END_OF_TOTALS);
+                shutUntil = clock.now() + RECEIPT_MILLIS;
+            }
+        }
+
+        int passOnNext() {
+            heldBytes -= totals.bytes();
+            int group = (int) totals.takeNext(due);
+            heldBytes += totals.bytes();
+            int bytes = due.size();
+            bytesSinceReceipt += bytes;
+            if (bytes > 0) {
+                new CallSection(group, Envelopes.Kind.COMBINED, due.array(), 0, bytes)
+                        .write(peers.begin(primary, Peers.laneFor(bytes), Topic.CALLS));
+            }
+            due.refill();
+            return bytes;
+        }
     }
 }

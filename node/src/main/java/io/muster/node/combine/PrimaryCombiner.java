@@ -21,8 +21,8 @@ public final class PrimaryCombiner {
 
     public PrimaryCombiner(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        prompt = new Recombiner(nanoClock, Long.MAX_VALUE);
-        ofFleet = new Recombiner(nanoClock, Long.MAX_VALUE);
+        prompt = new Recombiner(nanoClock);
+        ofFleet = new Recombiner(nanoClock);
     }
 
     /** Takes a run of combined calls, whose bytes must not change. Returns how many were added to another. */

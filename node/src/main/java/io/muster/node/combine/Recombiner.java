@@ -34,13 +34,9 @@ public final class Recombiner {
     private final LongSupplier nanoClock;
     private final CombineWindow window;
 
-    public Recombiner(LongSupplier nanoClock, long maxBytes) {
+    public Recombiner(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
-        window = new CombineWindow(LONGEST_WAIT, maxBytes, nanoClock.getAsLong());
-    }
-
-    public boolean isOverfull() {
-        return window.isOverfull();
+        window = new CombineWindow(LONGEST_WAIT, Long.MAX_VALUE, nanoClock.getAsLong());
     }
 
     public long bytes() {

@@ -11,8 +11,12 @@ import io.muster.state.api.GroupState.Combined;
 import io.muster.state.core.Replies;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Applies combined calls, and tells the senders and members of one that does not run what to do. */
 final class CombinedRuns {
@@ -33,10 +37,12 @@ final class CombinedRuns {
             return 0;
         }
         Combined outcome = state.applyCombined(members, call.total(), full, replies);
-        // Each sender still has its own part, so only the part that is at fault need go back to its clients.
-        if (outcome == Combined.PUT_OFF || (outcome != Combined.RAN && call.hasSeveralSenders())) {
-            byte[] recall = outcome == Combined.PUT_OFF ? LATER : RESEND_ALONE;
-            call.forEachSender((origin, tag) -> replies.send(origin, tag, recall));
+        if (outcome == Combined.PUT_OFF) {
+            call.forEachSender((origin, tag) -> replies.send(origin, tag, LATER));
+            return 0;
+        }
+        if (outcome != Combined.RAN && call.hasSeveralSenders()) {
+            recallParts(state, call, members, replies);
             return 0;
         }
         if (outcome != Combined.RAN) {
@@ -58,6 +64,32 @@ final class CombinedRuns {
         for (; used > 0; used--) {
             parsed[used - 1].call().release();
         }
+    }
+
+    /**
+     * Each sender still has its own part. Only those that may be at fault come apart, as the group would otherwise log a
+     * total from every node. One whose members have all run, as after a failover, need not come at all.
+     */
+    private static void recallParts(GroupState state, CombinedView call, List<Envelope> members, Replies replies) {
+        record Id(long client, long sequence) {}
+        Set<Id> seen = new HashSet<>();
+        IntSet unanswered = new IntOpenHashSet();
+        IntSet atFault = new IntOpenHashSet();
+        for (Envelope member : members) {
+            int node = Envelopes.nodeOf(member.origin());
+            boolean answered = state.answerRetry(member, replies);
+            if (!answered) {
+                unanswered.add(node);
+            }
+            if (answered || !seen.add(new Id(member.clientKey(), member.sequence()))) {
+                atFault.add(node);
+            }
+        }
+        call.forEachSender((origin, tag) -> {
+            int node = Envelopes.nodeOf(origin);
+            byte[] recall = atFault.isEmpty() || atFault.contains(node) ? RESEND_ALONE : RESEND;
+            replies.send(origin, tag, unanswered.contains(node) ? recall : SETTLED);
+        });
     }
 
     private static void answerOrRecall(GroupState state, List<Envelope> members, byte[] recall, Replies replies) {

@@ -42,6 +42,7 @@ final class JunctionGrid {
                 .mapToInt(Member::id)
                 .toArray();
         width = (int) Math.ceil(Math.sqrt(nodes.length));
+        peers.useGridWidth(width);
         ownPlace = Arrays.binarySearch(nodes, self);
     }
 

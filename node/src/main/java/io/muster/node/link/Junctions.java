@@ -8,8 +8,6 @@ import io.muster.node.wire.Envelopes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -31,10 +29,12 @@ public final class Junctions {
     private final JunctionGrid grid;
     private final Pathfinder pathfinder;
     private final Int2ObjectMap<Way> waysBack = new Int2ObjectOpenHashMap<>();
-    /** When each primary was last told the way back, by a probe. */
-    private final Int2LongMap remindedAt = new Int2LongOpenHashMap();
+    /** The way back that each primary was last told, by a probe. */
+    private final Int2ObjectMap<Reminder> reminders = new Int2ObjectOpenHashMap<>();
     /** For each primary, the peers whose calls this node has passed on to it. */
     private final Int2ObjectMap<IntSet> callers = new Int2ObjectOpenHashMap<>();
+
+    private record Reminder(Way way, long at) {}
 
     public Junctions(int self, Peers peers, NodeClock clock, JunctionSettings settings) {
         this.self = self;
@@ -70,9 +70,7 @@ public final class Junctions {
     public void sendCalls(int primary, CallSection calls) {
         grid.noteSent(calls);
         Way way = pathfinder.take(primary);
-        if (calls.kind() == Envelopes.Kind.COMBINED
-                && !way.isDirect()
-                && clock.now() - remindedAt.get(primary) >= REMIND_MILLIS) {
+        if (calls.kind() == Envelopes.Kind.COMBINED && !way.isDirect() && needsReminder(primary, way)) {
             probe(primary, way, true); // A junction sends totals on as its own, so they do not show the way back.
         }
         calls.writeAddress(begin(primary, way, Peers.laneFor(calls.length()), Topic.CALLS));
@@ -82,11 +80,6 @@ public final class Junctions {
     /** As {@link Peers#writeBlob}. */
     public void writeBlob(ByteReader bytes) {
         peers.writeBlob(bytes);
-    }
-
-    /** For what this node has added up as a junction. */
-    public void sendDirectly(int primary, CallSection calls) {
-        calls.write(peers.begin(primary, Peers.laneFor(calls.length()), Topic.CALLS));
     }
 
     public ByteWriter beginReplies(int home, int length) {
@@ -189,10 +182,15 @@ public final class Junctions {
                         : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
     }
 
+    private boolean needsReminder(int primary, Way way) {
+        Reminder last = reminders.get(primary);
+        return last == null || !last.way().equals(way) || clock.now() - last.at() >= peers.patience(REMIND_MILLIS);
+    }
+
     /** Probes take the lane of ordinary calls, so that they show a stall of that connection alone. */
     private void probe(int node, Way way, boolean isInUse) {
         if (isInUse) {
-            remindedAt.put(node, clock.now());
+            reminders.put(node, new Reminder(way, clock.now()));
         }
         begin(node, way, Lane.DATA, Topic.PROBE).varint(clock.now()).bool(isInUse);
     }

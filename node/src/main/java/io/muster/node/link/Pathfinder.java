@@ -102,7 +102,7 @@ final class Pathfinder {
         to.doubtedAt = clock.now();
         if (to.silentSince == 0) {
             to.silentSince = clock.now();
-            to.nextProbeAt = clock.now() + FIRST_PROBE_GAP_MILLIS;
+            to.nextProbeAt = clock.now() + peers.patience(FIRST_PROBE_GAP_MILLIS);
             to.turn = 0;
             if (!doubted.contains(to)) {
                 doubted.add(to);
@@ -128,7 +128,7 @@ final class Pathfinder {
             }
         } else if (from.better == null && sentAt > from.silentSince) {
             from.better = way;
-            from.leaveAt = clock.now() + Math.max(LEAST_GRACE_MILLIS, 2 * (clock.now() - sentAt));
+            from.leaveAt = clock.now() + Math.max(peers.patience(LEAST_GRACE_MILLIS), 2 * (clock.now() - sentAt));
         }
     }
 
@@ -148,7 +148,7 @@ final class Pathfinder {
                 }
                 leave(to, to.better);
                 lossy.add(to.node);
-            } else if (now - to.doubtedAt >= REVIEW_MILLIS) {
+            } else if (now - to.doubtedAt >= peers.patience(REVIEW_MILLIS)) {
                 trust(to);
             } else if (to.silentSince != 0 && now >= to.nextProbeAt) {
                 probeOtherWays(to, now);
@@ -161,7 +161,11 @@ final class Pathfinder {
     }
 
     private void probeOtherWays(Destination to, long now) {
-        to.nextProbeAt = now + Math.clamp((now - to.silentSince) / 2, FIRST_PROBE_GAP_MILLIS, LONGEST_PROBE_GAP_MILLIS);
+        to.nextProbeAt = now
+                + Math.clamp(
+                        (now - to.silentSince) / 2,
+                        peers.patience(FIRST_PROBE_GAP_MILLIS),
+                        peers.patience(LONGEST_PROBE_GAP_MILLIS));
         Way inUse = take(to.node);
         Way spare = grid.spareWayTo(to.node, to.turn);
         Stream.of(inUse, grid.usualWayTo(to.node), grid.secondWayTo(to.node), spare)

@@ -31,6 +31,9 @@ public final class Peers {
     /** Messages of this size or more belong on the bulk lane. */
     private static final int BULK_BYTES = 24 << 10;
 
+    /** Up to this width of the grid, timeouts are as they are written. */
+    private static final int PROMPT_WIDTH = 8;
+
     private final int self;
     private final Network network;
     private final NodeClock clock;
@@ -42,6 +45,7 @@ public final class Peers {
     private @Nullable Header header;
     private @Nullable Outbox lastBegun;
     private long anyHeardAt;
+    private int gridWidth = PROMPT_WIDTH;
 
     /** Says, for every packet, which processes it is between. */
     public interface Header {
@@ -96,6 +100,18 @@ public final class Peers {
     /** Call it before anything is sent. */
     public void useHeader(Header value) {
         header = value;
+    }
+
+    void useGridWidth(int width) {
+        gridWidth = Math.max(PROMPT_WIDTH, width);
+    }
+
+    /**
+     * How long to bear a silence that a small cluster would bear for this long. A primary's callers all doubt it at once, and
+     * each of their questions takes four links, so at one pace for every size the questions would keep a large cluster slow.
+     */
+    public long patience(long millis) {
+        return millis * gridWidth / PROMPT_WIDTH;
     }
 
     public void noticeMap() {
@@ -165,7 +181,7 @@ public final class Peers {
         if (peer.unansweredSince == 0) {
             peer.unansweredSince = clock.now();
         }
-        giveUpOn(node, REOPEN_AFTER_MILLIS);
+        giveUpOn(node, patience(REOPEN_AFTER_MILLIS));
         return begin(node, lane, topic);
     }
 

@@ -36,7 +36,10 @@ public enum Topic {
     /** A step in accepting the sender's epoch, or the receiver's. */
     HANDSHAKE,
     /** How far some other nodes' disks are known to have got. */
-    WATERMARKS;
+    WATERMARKS,
+    /** Follows the totals that a junction has added up, and asks for a {@link #RECEIPT}. */
+    END_OF_TOTALS,
+    RECEIPT;
 
     private static final List<Topic> ALL = List.of(values());
 

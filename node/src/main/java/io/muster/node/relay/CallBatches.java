@@ -41,7 +41,7 @@ public final class CallBatches {
         gatheredBytes += call.length;
         if (call.form == PendingCall.Form.COMBINED) {
             counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
-            Envelopes.Kind kind = call.copiesOut++ > 0 ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;
+            Envelopes.Kind kind = call.goesApart ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;
             sections.add(new CallSection(call.group, kind, call.bytes, call.offset, call.length));
             return;
         }

@@ -109,8 +109,8 @@ final class CallRunner {
         }
         Status status = Status.of(bytes[offset]);
         budget.count(status);
-        if (call.form == Form.COMBINED && status == Status.RESEND_ALONE) {
-            sender.sendApart(call);
+        if (call.form == Form.COMBINED && (status == Status.RESEND || status == Status.RESEND_ALONE)) {
+            sender.onSumSpoiled(call, status == Status.RESEND_ALONE);
             return;
         }
         if (status.outcome() == Status.Outcome.SEND_AGAIN) {
@@ -178,10 +178,7 @@ final class CallRunner {
                 session.combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
                 end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
             }
-            default -> {
-                call.copiesOut--;
-                sender.defer(call);
-            }
+            default -> sender.defer(call);
         }
     }
 

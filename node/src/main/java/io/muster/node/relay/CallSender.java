@@ -99,8 +99,9 @@ final class CallSender {
         call.deferred = urgent = true;
     }
 
-    /** The total was in a sum that some part spoiled. It goes as a second copy, which nobody adds up, or the next sum would be spoiled too. */
-    void sendApart(PendingCall total) {
+    /** The total was in a sum that could not run. If it may be at fault it goes alone, or the next sum would be spoiled too. */
+    void onSumSpoiled(PendingCall total, boolean mayBeAtFault) {
+        total.goesApart |= mayBeAtFault;
         send(total, true);
     }
 
@@ -184,7 +185,7 @@ final class CallSender {
         }
     }
 
-    /** No junction adds up second copies, so a primary that is only slow would get one from every node. */
+    /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */
     private static boolean isLargeTotal(PendingCall call) {
         return call.form == PendingCall.Form.COMBINED && call.length >= LARGE_TOTAL_BYTES;
     }

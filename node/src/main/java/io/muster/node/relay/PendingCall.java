@@ -113,8 +113,8 @@ public final class PendingCall {
 
     private boolean resent;
 
-    /** For a combined call: the copies that were sent and not put off. With none, it may still be added to others. */
-    int copiesOut;
+    /** For a combined call: whether it has spoiled a sum, and so must not be added to others again. */
+    boolean goesApart;
 
     long receivedAt;
     long meterNote;
@@ -164,8 +164,7 @@ public final class PendingCall {
         form = Form.COMBINED;
         combined = call;
         slot = call.slot();
-        isRead = mayHaveRun = resent = false;
-        copiesOut = 0;
+        isRead = mayHaveRun = resent = goesApart = false;
         leaseHolder = 0;
     }
 

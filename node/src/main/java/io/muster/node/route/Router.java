@@ -169,7 +169,7 @@ public final class Router {
         boolean changed = route.primary != news.primary() || (route.term != news.term() && route.term != 0);
         if (route.primary != news.primary() && route.primary != Replica.NOBODY) {
             // Otherwise calls would meet a link that is still backing off when the old primary takes its group back.
-            peers.giveUpOn(route.primary, CONFIRM_EVERY_MILLIS);
+            peers.giveUpOn(route.primary, confirmEvery());
             askAboutOtherGroupsOf(route.primary, route);
         }
         route.primary = news.primary();
@@ -184,7 +184,7 @@ public final class Router {
     /** A node that has lost one group has probably lost all, and each would cost its callers the same wait in turn. */
     private void askAboutOtherGroupsOf(int node, Route lost) {
         for (Route route : routes.values()) {
-            if (route != lost && route.primary == node && clock.now() - route.askedAt >= SEARCH_EVERY_MILLIS) {
+            if (route != lost && route.primary == node && clock.now() - route.askedAt >= searchEvery()) {
                 route.askedAt = clock.now();
                 replicasOf(route).forEach(replica -> junctions.askWhoLeads(replica, route.group));
             }
@@ -193,7 +193,7 @@ public final class Router {
 
     private void search(Route route) {
         route.primary = Replica.NOBODY;
-        if (clock.now() - route.usedAt < CONFIRM_EVERY_MILLIS && route.doubtedSince == 0) {
+        if (clock.now() - route.usedAt < confirmEvery() && route.doubtedSince == 0) {
             route.askedAt = 0;
             check(route);
         }
@@ -201,12 +201,12 @@ public final class Router {
 
     private void check(Route route) {
         long now = clock.now();
-        if (now - route.usedAt >= CONFIRM_EVERY_MILLIS) {
+        if (now - route.usedAt >= confirmEvery()) {
             route.doubtedSince = 0; // Nobody has been asking meanwhile.
         }
         route.usedAt = now;
         boolean known = route.primary != Replica.NOBODY;
-        if (now - route.askedAt < SEARCH_EVERY_MILLIS || (known && now - route.confirmedAt < CONFIRM_EVERY_MILLIS)) {
+        if (now - route.askedAt < searchEvery() || (known && now - route.confirmedAt < confirmEvery())) {
             return;
         }
         route.askedAt = now;
@@ -227,17 +227,28 @@ public final class Router {
     private boolean seemsCutOff(Route route, long now) {
         long silence = now - Math.max(route.doubtedSince, route.heardAt);
         // Longer than an election, or one that is a little slow would uproot the clients of every node.
-        return silence >= giveUpMillis * 3 / 2
-                || now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUpMillis * PATIENT_TIMEOUTS
-                || (silence >= giveUpMillis * 3 / 5 && peers.millisAlone() >= giveUpMillis * 4 / 5)
-                || (now - route.heardAt >= giveUpMillis * 4 / 5 && hearsNoReplicaOf(route));
+        return silence >= giveUp() * 3 / 2
+                || now - Math.max(route.doubtedSince, route.leaderlessAt) >= giveUp() * PATIENT_TIMEOUTS
+                || (silence >= giveUp() * 3 / 5 && peers.millisAlone() >= giveUp() * 4 / 5)
+                || (now - route.heardAt >= giveUp() * 4 / 5 && hearsNoReplicaOf(route));
     }
 
     /** True a little before the others elect a primary, so that this node's clients are with them by then. */
     private boolean hearsNoReplicaOf(Route route) {
         List<Integer> others = replicasOf(route).filter(node -> node != self).toList();
-        return !others.isEmpty()
-                && others.stream().allMatch(node -> peers.unansweredMillis(node) >= giveUpMillis * 4 / 5);
+        return !others.isEmpty() && others.stream().allMatch(node -> peers.unansweredMillis(node) >= giveUp() * 4 / 5);
+    }
+
+    private long confirmEvery() {
+        return peers.patience(CONFIRM_EVERY_MILLIS);
+    }
+
+    private long searchEvery() {
+        return peers.patience(SEARCH_EVERY_MILLIS);
+    }
+
+    private long giveUp() {
+        return peers.patience(giveUpMillis);
     }
 
     private Stream<Integer> replicasOf(Route route) {

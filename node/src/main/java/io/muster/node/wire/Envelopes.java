@@ -53,7 +53,7 @@ public final class Envelopes {
         READS,
         /** Reads that are being sent again. */
         REREADS,
-        /** Combined calls that have not run, and may be added to others on their way. */
+        /** Combined calls that may be added to others on their way. */
         COMBINED;
 
         private static final List<Kind> ALL = List.of(values());

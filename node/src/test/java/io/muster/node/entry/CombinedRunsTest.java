@@ -138,7 +138,7 @@ class CombinedRunsTest {
     }
 
     private static byte[] atPrimary(byte[]... runs) {
-        Recombiner recombiner = new Recombiner(() -> 0, Long.MAX_VALUE);
+        Recombiner recombiner = new Recombiner(() -> 0);
         List.of(runs).forEach(run -> recombiner.add(0, run, 0, run.length));
         ByteWriter out = new ByteWriter();
         while (!recombiner.isEmpty()) {

@@ -132,7 +132,7 @@ class CombiningStoriesTest extends CombiningStory {
     }
 
     @Test
-    void thePartsOfASumThatACopySpoiledAreNotAddedUpAgain() {
+    void aCopyThatSpoiledASumIsNotSentAgain() {
         SimulatedClient firstRun = named("worker-0");
         assertAllSucceed(List.of(merge(firstRun, 0, 0)));
         firstRun.kill();
@@ -152,7 +152,7 @@ class CombiningStoriesTest extends CombiningStory {
 
         assertAllSucceed(merges);
         assertThat(counted(COMBINED_CALLS_ADDED_AT_PRIMARY)).isEqualTo(1);
-        assertThat(counted(COMBINED_CALLS_RESENT)).isEqualTo(2);
+        assertThat(counted(COMBINED_CALLS_RESENT)).isEqualTo(1);
         assertReturns(send(TOTAL), times(2));
     }
 

@@ -1,6 +1,7 @@
 package io.muster.simulation.scenario;
 
 import static io.muster.node.status.PathEvent.COMBINED_CALLS_RESENT;
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
@@ -16,6 +17,7 @@ import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.cluster.SimulatedNetwork.Packet;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.Vector;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -69,14 +71,50 @@ class TreeStoriesTest extends CombiningStory {
         gathering.heal();
         assertAllSucceed(merges);
 
-        long received = bytesByLink.entrySet().stream()
-                .filter(link -> link.getKey().getLast().equals(a))
-                .mapToLong(Map.Entry::getValue)
-                .sum();
+        long received = bytesTo(a);
         System.out.printf("%d nodes: the primary got %d KiB from %d%n", workers.size(), received >> 10, peers());
         assertThat(peers()).isLessThanOrEqualTo(BRANCHES + GOSSIP_NEIGHBOURS);
         assertThat(received).isLessThan(2L * BRANCHES * BYTES);
         assertReturns(send(TOTAL), large(workers.size()));
+    }
+
+    @Test
+    void aBusyPrimaryGetsFewTotalsThoughTheNodesFinishFarApart() {
+        Cut backlog = network.hold(this::bringsCalls);
+        List<Answer> merges = new ArrayList<>();
+        for (SimulatedClient worker : workers) {
+            merges.add(worker.call(LARGE_MERGE));
+            world.runFor(500 * MILLISECOND / workers.size());
+        }
+        bytesByLink.clear(); // Held packets are counted again when they are let go.
+        backlog.heal();
+        assertAllSucceed(merges);
+
+        System.out.printf("%d nodes, far apart: the primary got %d KiB%n", workers.size(), bytesTo(a) >> 10);
+        // One from each node of its row, and from each junction its own, the first that it got, and the rest.
+        assertThat(bytesTo(a) / BYTES).isLessThanOrEqualTo(4 * (WIDTH - 1));
+        assertReturns(send(TOTAL), large(workers.size()));
+    }
+
+    @Test
+    void totalsAreAddedUpAgainForANewPrimaryAndThoseThatRanAreLeftOut() {
+        List<SimulatedClient> early = workers.subList(WIDTH, 2 * WIDTH);
+        List<SimulatedClient> late = workers.subList(2 * WIDTH, workers.size());
+        network.drop(packet -> packet.from().equals(a) && packet.to().id() >= WIDTH);
+        List<Answer> merges = new ArrayList<>(callAll(early, LARGE_MERGE));
+        world.runFor(20 * MILLISECOND);
+        network.drop(around(a));
+        merges.addAll(callAll(late, LARGE_MERGE));
+        Cut gathering = network.hold(packet -> packet.lane() == Lane.BULK);
+        world.runFor(900 * MILLISECOND);
+        long logged = b.running().status().logBytesWritten();
+        gathering.heal();
+        assertAllSucceed(merges);
+
+        logged = b.running().status().logBytesWritten() - logged;
+        System.out.printf("%d nodes, after a failover: %d KiB were logged%n", workers.size(), logged >> 10);
+        assertThat(logged).isLessThan((long) BRANCHES * BYTES);
+        assertReturns(workers.getLast().call(TOTAL), large(merges.size()));
     }
 
     @Test
@@ -136,6 +174,13 @@ class TreeStoriesTest extends CombiningStory {
         bytesByLink.clear();
         assertAllSucceed(callAll(workers, LARGE_MERGE));
         assertThat(bytesByLink.get(List.of(junction, a))).isGreaterThan(BYTES / 2);
+    }
+
+    private long bytesTo(Machine machine) {
+        return bytesByLink.entrySet().stream()
+                .filter(link -> link.getKey().getLast().equals(machine))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
     }
 
     private boolean bringsCalls(Packet packet) {
