@@ -13,12 +13,13 @@ Only the chosen design was built.
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | Who is a party | A number below the count | Text, as at a barrier. A round needs a bit for each number, and a combined call two bytes. |
-| A second contribution that differs | Refused, by a 32-bit CRC for each party | Ignoring it, as at first: a job that started over silently got the old totals. A rerun whose doubles differ can call `total`. `CONFLICT` would make a client take a new id or stop. |
+| A second contribution that differs | Refused, by 64 bits for each party: a CRC32C and a CRC32, which the processor computes | Ignoring it, as at first: a job that started over silently got the old totals. A rerun whose doubles differ can call `total`. `CONFLICT` would make a client take a new id or stop. |
 | A first contribution that does not fit | Fails the round for all | Refusing only its caller, as at first, left the others waiting for ever. It is the one refusal that has an effect, so the simulator counts it as unknown when several calls fail side by side. |
+| A first contribution that is invalid, or gets `FULL` | Fails the round for all, if its PARTY and ROUND can be read | Waking the others and keeping the round open: their `ABORTED` would hide a contribution that still counts. A named party's `NO_ROOM` fails nothing, since its rerun makes the same call. |
 | Overflow | The sum wraps, and the wraps are counted once one is possible | 128-bit sums would slow every round. |
 | Allgather and broadcast | Rounds of the same object | Types of their own: ranks that called different collectives would wait for ever. A broadcast that does not wait for its receivers could outrun what is kept. |
 | Rounds | Numbered by the caller, and independent | One current round. A party that contributes without waiting could not run ahead. |
-| Old totals | The highest 64, within 64 MiB, above a mark below which no round begins again | Keeping all. Forgetting without the mark would let a late party open a round that nobody completes. |
+| Old totals | The highest 64, within 64 MiB and the room that the log entry says is free, above a mark below which no round begins again | Keeping all, or a fixed 64 MiB: totals of 1 MiB take 2 MiB each under G1, and filled a 256 MiB node by round 50. Forgetting without the mark would let a late party open a round that nobody completes. |
 | A combined call with a party that has counted | Refused whole, and then run one by one | Subtracting that party's vector, which the combined call no longer has. |
 
 With 6,000 workers and 4 KiB of doubles, one run each on a machine at a load of 30 to 50, the median round was 57 ms for
@@ -26,6 +27,25 @@ With 6,000 workers and 4 KiB of doubles, one run each on a machine at a load of 
 
 Its waits made the simulator's search for a linearization run out of room in 2 of 1,200 seeds. Each `reduce` of unknown outcome
 could be unmade, waiting or withdrawn, though nobody can see it wait. The search now takes it for a contribution.
+
+### A round that is used twice
+
+A second job in the first one's namespace sends, for a party whose data has not changed, exactly the bytes that a rerun of that party
+sends. No rule at the object can refuse one and answer the other. If every party repeats itself the old total is right, and a party
+that does not is refused, so the job as a whole never ends well with a wrong total. But a party with equal data gets the old total.
+
+- Refusing every repeat would remove the fingerprints, but also the unnamed rerun, which is released and which LightGBM's ranks use.
+  It would still let a party that is new to a half-filled round complete the first job's.
+- Refusing equal repeats once any party's has differed depends on who comes first, and one rank started with the wrong file would
+  bar all later reruns.
+
+So a namespace is a run's identity here, as it is for tasks and named clients.
+
+## One rendezvous
+
+`Rendezvous` holds the calls that wait, by round, and releases, withdraws, aborts and saves them for the latch, the barrier and the
+allreduce. Each of those only counts parties. One way of counting was not possible: a latch counts names down, a barrier's anonymous
+arrival counts only while it waits, an allreduce has many rounds open, and old logs must replay by each one's rules.
 
 ## Barriers
 

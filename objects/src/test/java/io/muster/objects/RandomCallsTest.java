@@ -6,10 +6,14 @@ import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.rendezvous.LiveAllreduce;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -75,16 +79,35 @@ class RandomCallsTest {
     private boolean callBoth(FakeHost original, FakeHost twin, String method) {
         byte[] arguments = arguments(original.object.type().name() + " " + method);
         List<byte[]> before = twin.parts();
+        boolean wasToCome = isRoundToCome(twin, arguments);
         LiveObject.Saved open = original.object.save();
         Reply reply = original.sendEncoded(method, arguments);
         assertThat(twin.sendEncoded(method, arguments).result).isEqualTo(reply.result);
         assertThat(FakeHost.partsOf(open, () -> {})).containsExactlyElementsOf(before);
         boolean refused = !reply.isWaiting() && reply.status() != Status.OK;
-        boolean endedRound = refused && ENDS_A_ROUND.matcher(reply.message()).find();
+        boolean endedRound = refused
+                && (ENDS_A_ROUND.matcher(reply.message()).find() || (wasToCome && !isRoundToCome(original, arguments)));
         if ((refused && !endedRound) || twin.object.type().effectOf(method) == Effect.READS) {
             assertThat(original.parts()).containsExactlyElementsOf(before);
         }
         return !refused;
+    }
+
+    /** Whether the arguments name a round of an allreduce that is yet to end, as an invalid contribution makes it. */
+    private static boolean isRoundToCome(FakeHost host, byte[] arguments) {
+        if (!(host.object instanceof LiveAllreduce)) {
+            return false;
+        }
+        FakeHost copy = new FakeHost(LiveAllreduce.TYPE);
+        host.parts().forEach(part -> copy.object.restore(new ByteReader(part)));
+        try {
+            ByteReader in = new ByteReader(arguments);
+            Values.read(in);
+            Values.read(in);
+            return copy.send("total", Values.read(in)).isWaiting();
+        } catch (MalformedException namesNoRound) {
+            return false;
+        }
     }
 
     /** For the methods whose arguments are too many to be drawn right by chance. */

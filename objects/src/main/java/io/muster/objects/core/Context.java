@@ -14,6 +14,11 @@ public interface Context {
     /** Asks for one {@link LiveObject#onTime} at this time, in place of any earlier request; negative for none. */
     void wakeAt(long time);
 
+    /** The room that is left for data. It comes from the log, so it is the same on every replica. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** For monitoring: one of the object's rounds has ended. It is timed from the end of the one before. */
     default void roundEnded() {}
 

@@ -51,6 +51,12 @@ public interface LiveObject {
         return 0;
     }
 
+    /** An object whose callers wait for each other, and must hear if one of them is turned away. */
+    interface Collective {
+        /** Returns whether the refusal of a call with these arguments has changed the object. */
+        boolean onRefusal(ByteReader arguments, String cause, Context context);
+    }
+
     /** A state fixed at one instant. An object has at most one open at a time. */
     interface Saved {
         /**

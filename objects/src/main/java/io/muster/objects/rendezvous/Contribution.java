@@ -2,13 +2,14 @@ package io.muster.objects.rendezvous;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What one or more parties bring to a round of an allreduce. */
 sealed interface Contribution permits Contributions, PartyValue {
     /** Of a party that counted before fingerprints were kept. It matches anything. */
-    int NO_FINGERPRINT = 0;
+    long NO_FINGERPRINT = 0;
 
     /**
      * What all the parties of a round must agree on.
@@ -34,13 +35,16 @@ sealed interface Contribution permits Contributions, PartyValue {
 
     int party(int member);
 
-    /** Tells a repeat of a party's contribution from another one, but for one chance in four billion. */
-    int fingerprint(int member);
+    /** Tells a repeat of a party's contribution from another one, but for one chance in 2^64. */
+    long fingerprint(int member);
 
-    /** Of the bytes from {@code start} up to the reader's place. */
-    static int fingerprintOf(ByteReader in, int start) {
-        CRC32C crc = new CRC32C();
-        crc.update(in.array(), start, in.position() - start);
-        return crc.getValue() == NO_FINGERPRINT ? 1 : (int) crc.getValue();
+    /** Of the bytes from {@code start} up to the reader's place: two CRCs, each of which the processor computes. */
+    static long fingerprintOf(ByteReader in, int start) {
+        CRC32C high = new CRC32C();
+        CRC32 low = new CRC32();
+        high.update(in.array(), start, in.position() - start);
+        low.update(in.array(), start, in.position() - start);
+        long both = high.getValue() << Integer.SIZE | low.getValue();
+        return both == NO_FINGERPRINT ? 1 : both;
     }
 }

@@ -53,14 +53,14 @@ final class Contributions implements Partial, Contribution {
     private final Total total;
 
     /** For each member, its party and then its fingerprint. A party that has been run twice may be there twice. */
-    private int[] contributors;
+    private long[] contributors;
 
     private int members;
 
     /** All that the calls have in common. */
     record Target(long round, int parties, Merge merge, Layout layout, boolean waits) {}
 
-    private Contributions(Target target, int[] contributors, Total total) {
+    private Contributions(Target target, long[] contributors, Total total) {
         this.target = target;
         this.contributors = contributors;
         this.total = total;
@@ -70,16 +70,16 @@ final class Contributions implements Partial, Contribution {
     static Contributions readOne(Arguments arguments, boolean waits) {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
-        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
+        long round = arguments.integer("ROUND", 0, Rendezvous.LAST_ROUND);
         Merge merge = arguments.merge();
         ByteReader vector = arguments.at("VECTOR");
         int start = vector.position();
         Operand operand = Operand.read(vector);
-        int fingerprint = Contribution.fingerprintOf(vector, start);
+        long fingerprint = Contribution.fingerprintOf(vector, start);
         arguments.end();
         arguments.checkFits(merge, operand.layout());
         Target target = new Target(round, parties, merge, operand.layout(), waits);
-        return new Contributions(target, new int[] {party, fingerprint}, new Total(merge, operand));
+        return new Contributions(target, new long[] {party, fingerprint}, new Total(merge, operand));
     }
 
     /** Reads what {@link #writeTo} wrote. */
@@ -88,10 +88,10 @@ final class Contributions implements Partial, Contribution {
         long round = in.varint();
         int parties = in.upTo(Roster.MAX_PARTIES);
         boolean waits = in.bool();
-        int[] contributors = new int[2 * in.count()];
+        long[] contributors = new long[2 * in.count()];
         for (int at = 0; at < contributors.length; at += 2) {
             contributors[at] = in.upTo(parties - 1);
-            contributors[at + 1] = beforeVersion3 ? NO_FINGERPRINT : in.i32();
+            contributors[at + 1] = beforeVersion3 ? NO_FINGERPRINT : in.i64();
         }
         if (round < 0 || contributors.length == 0) {
             throw new MalformedException("combined contributions need a round and a party");
@@ -109,7 +109,7 @@ final class Contributions implements Partial, Contribution {
                 .bool(target.waits)
                 .varint(members);
         for (int member = 0; member < members; member++) {
-            out.varint(party(member)).i32(fingerprint(member));
+            out.varint(party(member)).i64(fingerprint(member));
         }
         total.writeTo(out);
     }
@@ -148,11 +148,11 @@ final class Contributions implements Partial, Contribution {
 
     @Override
     public int party(int member) {
-        return contributors[2 * member];
+        return (int) contributors[2 * member];
     }
 
     @Override
-    public int fingerprint(int member) {
+    public long fingerprint(int member) {
         return contributors[2 * member + 1];
     }
 
@@ -184,6 +184,6 @@ final class Contributions implements Partial, Contribution {
 
     @Override
     public long bytes() {
-        return 128 + (long) Integer.BYTES * contributors.length + total.bytes();
+        return 128 + (long) Long.BYTES * contributors.length + total.bytes();
     }
 }

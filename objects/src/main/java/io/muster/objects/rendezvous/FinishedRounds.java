@@ -24,9 +24,9 @@ final class FinishedRounds {
         final long number;
         final Terms terms;
         final byte[] result;
-        final int[] fingerprints;
+        final long[] fingerprints;
 
-        Round(long number, int parties, String operation, byte[] result, int[] fingerprints) {
+        Round(long number, int parties, String operation, byte[] result, long[] fingerprints) {
             this.number = number;
             this.result = result;
             this.fingerprints = fingerprints;
@@ -34,11 +34,11 @@ final class FinishedRounds {
         }
 
         private long dataBytes() {
-            return result.length + (long) Integer.BYTES * fingerprints.length;
+            return result.length + (long) Long.BYTES * fingerprints.length;
         }
 
         private long heapBytes() {
-            return 160 + Footprint.ofArray(result.length) + Footprint.ofArray(4L * fingerprints.length);
+            return 160 + Footprint.ofArray(result.length) + Footprint.ofArray(8L * fingerprints.length);
         }
     }
 
@@ -80,8 +80,9 @@ final class FinishedRounds {
         forgottenBelow = Math.max(forgottenBelow, keptFrom);
     }
 
-    void forgetOldest() {
-        while (!rounds.isEmpty() && (keptFrom == NOT_SET ? areTooMany() : rounds.firstKey() < keptFrom)) {
+    /** Unless a caller has said what to keep, old results take no more than the room that is still free. */
+    void forgetOldest(long freeBytes) {
+        while (!rounds.isEmpty() && (keptFrom == NOT_SET ? areTooMany(freeBytes) : rounds.firstKey() < keptFrom)) {
             Round oldest = rounds.pollFirstEntry().getValue();
             dataBytes -= oldest.dataBytes();
             heapBytes -= oldest.heapBytes();
@@ -89,8 +90,9 @@ final class FinishedRounds {
         }
     }
 
-    private boolean areTooMany() {
-        return rounds.size() > MOST_KEPT || (rounds.size() > LEAST_KEPT && dataBytes > MOST_KEPT_BYTES);
+    private boolean areTooMany(long freeBytes) {
+        boolean tooLarge = dataBytes > MOST_KEPT_BYTES || Footprint.atMost(dataBytes) > freeBytes;
+        return rounds.size() > MOST_KEPT || (rounds.size() > LEAST_KEPT && tooLarge);
     }
 
     /** The allreduce's own record holds {@link #forgottenBelow}. */
@@ -104,7 +106,7 @@ final class FinishedRounds {
 
     private static void write(Round round, ByteWriter out) {
         out.varint(round.number).varint(round.terms.parties()).text(round.terms.operation());
-        RoundsSnapshot.writeInts(out.blob(round.result), round.fingerprints);
+        RoundsSnapshot.writeLongs(out.blob(round.result), round.fingerprints);
     }
 
     void restoreForgottenBelow(long number) {
@@ -116,9 +118,9 @@ final class FinishedRounds {
         switch (tag) {
             case RoundsSnapshot.KEPT_FROM -> keptFrom = number;
             case RoundsSnapshot.FINISHED ->
-                add(new Round(number, in.natural(), in.text(), in.blob(), RoundsSnapshot.readInts(in)));
+                add(new Round(number, in.natural(), in.text(), in.blob(), RoundsSnapshot.readLongs(in)));
             case RoundsSnapshot.FINISHED_IN_FORMAT_2 ->
-                add(new Round(number, in.natural(), Contributions.nameOf(Merge.read(in)), in.blob(), new int[0]));
+                add(new Round(number, in.natural(), Contributions.nameOf(Merge.read(in)), in.blob(), new long[0]));
             default -> throw RecordRuns.unknown(tag);
         }
     }

@@ -18,6 +18,7 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.BitSet;
@@ -32,9 +33,9 @@ import org.jspecify.annotations.Nullable;
  * That is the merge of their vectors, the list of their values, or one party's value. Rounds are independent.
  *
  * <p>A party counts once. A repeat that differs from its first contribution is refused, and a first contribution that
- * does not fit the round fails the round, since the others would otherwise wait for ever.
+ * is invalid, finds no room or does not fit the round fails the round, since the others would otherwise wait for ever.
  */
-public final class LiveAllreduce implements LiveObject {
+public final class LiveAllreduce extends Rendezvous implements LiveObject.Collective {
     public static final DeclaredType TYPE = new DeclaredType(
             "allreduce",
             LiveAllreduce::new,
@@ -58,11 +59,9 @@ public final class LiveAllreduce implements LiveObject {
             Contributions.COMBINER);
 
     private static final int MAX_OPEN_ROUNDS = 1024;
-    private static final int MAX_LISTED = 8_000;
 
     private final TreeMap<Long, OpenRound> open = new TreeMap<>();
     private final FinishedRounds finished = new FinishedRounds();
-    private final RoundWaiters waiters = new RoundWaiters();
     private long openBytes;
     private @Nullable String abortMessage;
 
@@ -75,17 +74,10 @@ public final class LiveAllreduce implements LiveObject {
     public void apply(Invocation call) {
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
-            case "reduce" -> contribute(Contributions.readOne(arguments, true), call);
-            case "contribute" -> contribute(Contributions.readOne(arguments, false), call);
+            case "reduce", "contribute", "allgather", "broadcast" -> readAndContribute(arguments, call);
             case Combiner.METHOD ->
                 contribute(Contributions.readCombined(call.arguments(), call.isBeforeVersion3()), call);
-            case "allgather" -> contribute(PartyValue.read(arguments, false), call);
-            case "broadcast" -> contribute(PartyValue.read(arguments, true), call);
-            case "total" -> {
-                long round = readRound(arguments);
-                requireTotalToCome(round);
-                answerWithTotal(round, 1, call);
-            }
+            case "total" -> await(readRound(arguments), call);
             case "keep-from" -> {
                 finished.keepFrom(readRound(arguments));
                 forgetOldest(call);
@@ -100,10 +92,46 @@ public final class LiveAllreduce implements LiveObject {
         }
     }
 
-    private static long readRound(Arguments arguments) {
-        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
-        arguments.end();
-        return round;
+    private void readAndContribute(Arguments arguments, Invocation call) {
+        ByteReader in = call.arguments();
+        int start = in.position();
+        Contribution given;
+        try {
+            given = switch (call.method()) {
+                case "reduce", "contribute" ->
+                    Contributions.readOne(arguments, call.method().equals("reduce"));
+                default -> PartyValue.read(arguments, call.method().equals("broadcast"));
+            };
+        } catch (Refusal invalid) {
+            ByteReader again = new ByteReader(in.array(), start, in.position() + in.remaining() - start);
+            if (call.isBeforeVersion3() || !onRefusal(again, String.valueOf(invalid.getMessage()), call)) {
+                throw invalid;
+            }
+            call.complete(invalid.result());
+            return;
+        }
+        contribute(given, call);
+    }
+
+    /** Every contribution, and no other method, begins with PARTIES, PARTY and ROUND. */
+    @Override
+    public boolean onRefusal(ByteReader in, String cause, Context context) {
+        long party;
+        long number;
+        try {
+            Arguments arguments = new Arguments("", in);
+            arguments.integer("PARTIES");
+            party = arguments.integer("PARTY");
+            number = arguments.integer("ROUND", 0, LAST_ROUND);
+        } catch (Refusal | MalformedException namesNoRound) {
+            return false;
+        }
+        OpenRound round = open.get(number);
+        if (abortMessage != null || isOver(number) || (round != null && round.has(party))) {
+            return false;
+        }
+        fail(number, "the call of party " + party + " was refused: " + cause, context);
+        return true;
     }
 
     private void contribute(Contribution given, Invocation call) {
@@ -116,7 +144,9 @@ public final class LiveAllreduce implements LiveObject {
         }
         boolean areNew = areNew(given, round);
         if (round != null && areNew && !given.terms().equals(round.terms) && mayFailRound(call)) {
-            call.complete(fail(round, given, call));
+            String conflict = "party " + given.party(0) + " came for " + given.terms() + ", but party "
+                    + round.firstParty() + " for " + round.terms;
+            call.complete(fail(number, conflict, call));
             return;
         }
         if (round != null) {
@@ -125,7 +155,7 @@ public final class LiveAllreduce implements LiveObject {
             requireAlike(given, ended.terms, false, ended.fingerprints);
         }
         if (given.waits()) {
-            requireTotalToCome(number);
+            requireAwaitable(number);
         } else if (!isOver(number)) {
             requireNotAborted();
         }
@@ -140,7 +170,7 @@ public final class LiveAllreduce implements LiveObject {
         } else if (result != null) {
             call.complete(result);
         } else {
-            answerWithTotal(number, given.members(), call);
+            answerOrPark(number, given.members(), call);
         }
     }
 
@@ -149,15 +179,13 @@ public final class LiveAllreduce implements LiveObject {
         return (!call.method().equals(Combiner.METHOD) || call.isStaged()) && !call.isBeforeVersion3();
     }
 
-    private byte[] fail(OpenRound round, Contribution given, Context context) {
-        byte[] failure = Status.ABORTED.result("round " + round.number + " failed: party " + given.party(0)
-                + " came for " + given.terms() + ", but party " + round.firstParty() + " for " + round.terms);
-        openBytes -= round.bytes();
-        finish(round, failure, context);
+    private byte[] fail(long number, String cause, Context context) {
+        byte[] failure = Status.ABORTED.result("round " + number + " failed: " + cause);
+        finish(new FinishedRounds.Round(number, 0, "", failure, new long[0]), context);
         return failure;
     }
 
-    private static void requireAlike(Contribution given, Terms terms, boolean areNew, int[] fingerprints) {
+    private static void requireAlike(Contribution given, Terms terms, boolean areNew, long[] fingerprints) {
         Terms offered = given.terms();
         int party = given.party(0);
         if (offered.parties() != terms.parties() || !offered.operation().equals(terms.operation())) {
@@ -169,7 +197,7 @@ public final class LiveAllreduce implements LiveObject {
                     "cannot add " + offered.layout() + " to round " + given.round() + ", which holds "
                             + terms.layout());
         }
-        int first = fingerprints.length == 0 ? Contribution.NO_FINGERPRINT : fingerprints[party];
+        long first = fingerprints.length == 0 ? Contribution.NO_FINGERPRINT : fingerprints[party];
         if (first != Contribution.NO_FINGERPRINT && first != given.fingerprint(0)) {
             throw new Refusal(
                     Status.FAILED,
@@ -213,44 +241,49 @@ public final class LiveAllreduce implements LiveObject {
         if (before != null) {
             before.add(given, call);
         }
-        openBytes -= bytesBefore;
+        open.put(round.number, round);
+        openBytes += round.bytes() - bytesBefore;
         if (round.count() < round.terms.parties()) {
-            open.put(round.number, round);
-            openBytes += round.bytes();
             return null;
         }
         byte[] result = round.result();
-        finish(round, result, call);
+        Terms terms = round.terms;
+        finish(
+                new FinishedRounds.Round(
+                        round.number, terms.parties(), terms.operation(), result, round.fingerprints()),
+                call);
         return result;
     }
 
-    private void finish(OpenRound round, byte[] result, Context context) {
-        open.remove(round.number);
-        finished.add(new FinishedRounds.Round(
-                round.number, round.terms.parties(), round.terms.operation(), result, round.fingerprints()));
+    private void finish(FinishedRounds.Round ended, Context context) {
+        OpenRound round = open.remove(ended.number);
+        openBytes -= round == null ? 0 : round.bytes();
+        finished.add(ended);
         context.roundEnded();
-        waiters.release(round.number, result, context);
+        release(ended.number, ended.result, context);
         forgetOldest(context);
     }
 
     private void forgetOldest(Context context) {
-        finished.forgetOldest();
-        for (long skipped : waiters.roundsBelow(finished.forgottenBelow())) {
+        finished.forgetOldest(context.freeBytes());
+        for (long skipped : awaitedBelow(finished.forgottenBelow())) {
             if (isOver(skipped)) {
-                waiters.release(skipped, tooOld(skipped).result(), context);
+                release(skipped, tooOld(skipped).result(), context);
             }
         }
     }
 
-    private void requireTotalToCome(long round) {
-        if (finished.get(round) != null) {
-            return;
+    @Override
+    byte @Nullable [] resultOf(long round) {
+        FinishedRounds.Round ended = finished.get(round);
+        if (ended != null) {
+            return ended.result;
         }
         if (isOver(round)) {
             throw tooOld(round);
         }
         requireNotAborted();
-        waiters.requireRoomFor(round);
+        return null;
     }
 
     private Refusal tooOld(long round) {
@@ -265,30 +298,14 @@ public final class LiveAllreduce implements LiveObject {
         }
     }
 
-    /** The members of a combined call wait under consecutive numbers. */
-    private void answerWithTotal(long round, int members, Invocation call) {
-        FinishedRounds.Round ended = finished.get(round);
-        if (ended != null) {
-            call.complete(ended.result);
-            return;
-        }
-        long first = call.park();
-        for (int member = 0; member < members; member++) {
-            waiters.add(round, first + member);
-        }
-    }
-
     private int abort(Arguments arguments, Context context) {
-        String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
-        arguments.end();
+        String reason = readReason(arguments);
         if (abortMessage == null) {
             abortMessage = "the allreduce was aborted" + reason;
         }
         openBytes = 0;
         open.clear();
-        int woken = waiters.size();
-        waiters.releaseAll(Status.ABORTED.result(abortMessage), context);
-        return woken;
+        return abortWaiters(abortMessage, context);
     }
 
     /** Of the first unfinished round. */
@@ -303,21 +320,15 @@ public final class LiveAllreduce implements LiveObject {
     }
 
     @Override
-    public boolean withdraw(long waiter, Context context) {
-        waiters.remove(waiter);
-        return true;
-    }
-
-    @Override
     public Saved save() {
         RoundsSnapshot snapshot = new RoundsSnapshot();
         ByteWriter progress = new ByteWriter().varint(finished.forgottenBelow());
         snapshot.records().add(RoundsSnapshot.PROGRESS, progress.text(abortMessage == null ? "" : abortMessage));
         finished.save(snapshot.records());
-        waiters.save(snapshot.records(), RoundsSnapshot.WAITER);
+        saveWaiters(snapshot.records(), RoundsSnapshot.WAITER);
         for (OpenRound round : open.values()) {
             round.save(snapshot);
-            snapshot.addInts(
+            snapshot.addLongs(
                     RoundsSnapshot.FINGERPRINTS,
                     round.number,
                     round.fingerprints().clone());
@@ -338,7 +349,7 @@ public final class LiveAllreduce implements LiveObject {
                     String aborted = part.text();
                     abortMessage = aborted.isEmpty() ? null : aborted;
                 }
-                case RoundsSnapshot.WAITER -> waiters.restore(part);
+                case RoundsSnapshot.WAITER -> restoreWaiter(part);
                 case RoundsSnapshot.GATHER, RoundsSnapshot.VALUE, RoundsSnapshot.CARRIES, RoundsSnapshot.FINGERPRINTS ->
                     restoreOpen(tag, part);
                 default -> finished.restore(tag, part);
@@ -356,9 +367,9 @@ public final class LiveAllreduce implements LiveObject {
             openBytes -= round.bytes();
             switch (tag) {
                 case RoundsSnapshot.PIECE -> ((OpenSum) round).readLaterPiece(in);
-                case RoundsSnapshot.CARRIES -> ((OpenSum) round).restoreCarries(RoundsSnapshot.readInts(in));
+                case RoundsSnapshot.CARRIES -> ((OpenSum) round).restoreCarries(RoundsSnapshot.readLongs(in));
                 case RoundsSnapshot.VALUE -> ((OpenGather) round).readValue(in);
-                default -> round.restoreFingerprints(RoundsSnapshot.readInts(in));
+                default -> round.restoreFingerprints(RoundsSnapshot.readLongs(in));
             }
         }
         openBytes += round.bytes();
@@ -366,6 +377,6 @@ public final class LiveAllreduce implements LiveObject {
 
     @Override
     public long bytes() {
-        return 200 + openBytes + finished.bytes() + waiters.bytes();
+        return 200 + openBytes + finished.bytes() + waiterBytes();
     }
 }

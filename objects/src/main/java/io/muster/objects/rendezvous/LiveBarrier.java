@@ -7,7 +7,6 @@ import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
-import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Roster;
@@ -18,20 +17,18 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cyclic barrier, whose parties and their number may change from round to round. An anonymous {@code await} is its
  * parked call. Any other arrival outlives its call, so that a named party can die and arrive again without counting
  * twice.
  */
-public final class LiveBarrier implements LiveObject {
+public final class LiveBarrier extends Rendezvous {
     public static final DeclaredType TYPE = new DeclaredType(
             "barrier",
             LiveBarrier::new,
             Map.of("await", UPDATES, "arrive", UPDATES, "await-round", UPDATES, "status", READS, "abort", UPDATES));
-
-    /** Two lists of this many of the longest names fit in a result. */
-    private static final int MAX_LISTED = 8_000;
 
     private static final long NEVER = Long.MAX_VALUE;
     private static final int PROGRESS = 1;
@@ -39,16 +36,12 @@ public final class LiveBarrier implements LiveObject {
     private static final int ANONYMOUS_WAITER = 3;
     private static final int VERSION_1_NAMED_WAITER = 4;
     private static final int WAITER = 5;
-    private static final int LAST_ROUND = 6;
+    private static final int PARTYS_ROUND = 6;
     private static final int FORGOTTEN = 7;
     private static final int GONE_ON = 8;
     private static final int INCARNATION = 9;
 
     private final Waiters anonymous = new Waiters();
-
-    /** The calls that are not themselves arrivals. */
-    private final RoundWaiters waiters = new RoundWaiters();
-
     private final Attendance named = new Attendance();
 
     /** This round's anonymous arrivals that did not wait. */
@@ -73,7 +66,7 @@ public final class LiveBarrier implements LiveObject {
         switch (call.method()) {
             case "await" -> arrive(arguments, call, true);
             case "arrive" -> arrive(arguments, call, false);
-            case "await-round" -> awaitRound(arguments, call);
+            case "await-round" -> await(readRound(arguments), call);
             case "status" -> {
                 arguments.end();
                 call.complete(withIncarnation(status()));
@@ -90,7 +83,7 @@ public final class LiveBarrier implements LiveObject {
     private void arrive(Arguments arguments, Invocation call, boolean waits) {
         int count = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         Object party = arguments.hasMore() ? arguments.party() : null;
-        long partysRound = party == null ? round : arguments.integer("ROUND", 0, NEVER - 1);
+        long partysRound = party == null ? round : arguments.integer("ROUND", 0, LAST_ROUND);
         arguments.end();
         requireCount(count, partysRound, call.isVersion1());
         if (party instanceof Long number && number >= count) {
@@ -109,7 +102,7 @@ public final class LiveBarrier implements LiveObject {
         } else if (party == null) {
             anonymous.add(call.park());
         } else {
-            waiters.add(round, call.park());
+            addWaiters(round, call.park(), 1);
         }
     }
 
@@ -138,16 +131,10 @@ public final class LiveBarrier implements LiveObject {
         return partysRound == round;
     }
 
-    private void awaitRound(Arguments arguments, Invocation call) {
-        long wanted = arguments.integer("ROUND", 0, NEVER - 1);
-        arguments.end();
+    @Override
+    byte @Nullable [] resultOf(long wanted) {
         requireNotAborted(wanted);
-        if (wanted < round) {
-            call.complete(wanted);
-        } else {
-            waiters.requireRoomFor(wanted);
-            waiters.add(wanted, call.park());
-        }
+        return wanted < round ? Values.result(wanted) : null;
     }
 
     private void requireNotAborted(long wantedRound) {
@@ -159,10 +146,10 @@ public final class LiveBarrier implements LiveObject {
     private byte[] open(Context context) {
         context.roundEnded();
         byte[] release = withIncarnation(round);
-        if (waiters.hasOthersThan(round)) {
+        if (isAnyAwaitedBut(round)) {
             anonymous.wakeEach(release, context);
         }
-        waiters.release(round, release, context);
+        release(round, release, context);
         forgetArrivals();
         round++;
         return release;
@@ -178,15 +165,12 @@ public final class LiveBarrier implements LiveObject {
     }
 
     private int abort(Arguments arguments, Context context) {
-        String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
-        arguments.end();
-        String message = "the barrier was aborted in round " + round + reason;
+        String message = "the barrier was aborted in round " + round + readReason(arguments);
         if (abortedRound == NEVER) {
             abortedRound = round;
             abortMessage = message;
         }
-        int woken = waiters.size() + anonymous.size();
-        waiters.releaseAll(Status.ABORTED.result(message), context);
+        int woken = anonymous.size() + abortWaiters(message, context);
         forgetArrivals();
         return woken;
     }
@@ -213,10 +197,7 @@ public final class LiveBarrier implements LiveObject {
 
     @Override
     public boolean withdraw(long waiter, Context context) {
-        if (!anonymous.remove(waiter)) {
-            waiters.remove(waiter);
-        }
-        return true;
+        return anonymous.remove(waiter) || super.withdraw(waiter, context);
     }
 
     @Override
@@ -234,11 +215,11 @@ public final class LiveBarrier implements LiveObject {
         ByteWriter progress = new ByteWriter().varint(parties).varint(round);
         named.writeArrivals(progress.varint(abortedRound).text(abortMessage));
         RecordRuns records = new RecordRuns().add(PROGRESS, progress).add(GONE_ON, new long[] {goneOn});
-        named.save(records, PARTY, LAST_ROUND, FORGOTTEN).add(ANONYMOUS_WAITER, anonymous.toArray());
+        named.save(records, PARTY, PARTYS_ROUND, FORGOTTEN).add(ANONYMOUS_WAITER, anonymous.toArray());
         if (incarnation > 0) {
             records.add(INCARNATION, new long[] {incarnation});
         }
-        return waiters.save(records, WAITER);
+        return saveWaiters(records, WAITER);
     }
 
     @Override
@@ -255,11 +236,11 @@ public final class LiveBarrier implements LiveObject {
                 case GONE_ON -> goneOn = part.upTo(Roster.MAX_PARTIES);
                 case INCARNATION -> incarnation = part.varint();
                 case PARTY -> named.restoreParty(part);
-                case LAST_ROUND -> named.restoreLastRound(part);
+                case PARTYS_ROUND -> named.restoreLastRound(part);
                 case FORGOTTEN -> named.restoreForgotten(part);
                 case ANONYMOUS_WAITER -> anonymous.add(part.varint());
-                case VERSION_1_NAMED_WAITER -> waiters.add(round, part.varint());
-                case WAITER -> waiters.restore(part);
+                case VERSION_1_NAMED_WAITER -> addWaiters(round, part.varint(), 1);
+                case WAITER -> restoreWaiter(part);
                 default -> throw RecordRuns.unknown(tag);
             }
         });
@@ -267,6 +248,6 @@ public final class LiveBarrier implements LiveObject {
 
     @Override
     public long bytes() {
-        return 104 + abortMessage.length() + named.bytes() + anonymous.bytes() + waiters.bytes();
+        return 104 + abortMessage.length() + named.bytes() + anonymous.bytes() + waiterBytes();
     }
 }

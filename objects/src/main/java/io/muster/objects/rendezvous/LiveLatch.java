@@ -7,29 +7,28 @@ import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
-import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Roster;
-import io.muster.objects.core.Waiters;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Opens for good once its count has been set and has reached 0. */
-public final class LiveLatch implements LiveObject {
+/** A rendezvous of one round, which opens for good once its count has been set and has reached 0. */
+public final class LiveLatch extends Rendezvous {
     public static final DeclaredType TYPE = new DeclaredType(
             "latch", LiveLatch::new, Map.of("init", UPDATES, "count-down", UPDATES, "count", READS, "await", UPDATES));
 
+    private static final long ROUND = 0;
     private static final long UNSET = -1;
     private static final int COUNTS = 1;
     private static final int PARTY = 2;
     private static final int WAITER = 3;
 
-    private final Waiters waiters = new Waiters();
     private Roster counted = new Roster();
     private long initial = UNSET;
     private long left = UNSET;
@@ -52,11 +51,7 @@ public final class LiveLatch implements LiveObject {
             }
             case "await" -> {
                 arguments.end();
-                if (left == 0) {
-                    call.complete(CommonResults.NULL);
-                } else {
-                    waiters.add(call.park());
-                }
+                await(ROUND, call);
             }
             default -> throw TYPE.noSuchMethod(call);
         }
@@ -103,22 +98,20 @@ public final class LiveLatch implements LiveObject {
         left = count;
         if (left == 0) {
             counted = new Roster();
-            waiters.clear();
-            context.wakeAll(CommonResults.NULL);
+            release(ROUND, CommonResults.NULL, context);
         }
     }
 
     @Override
-    public boolean withdraw(long waiter, Context context) {
-        waiters.remove(waiter);
-        return true;
+    byte @Nullable [] resultOf(long round) {
+        return left == 0 ? CommonResults.NULL : null;
     }
 
     @Override
     public Saved save() {
         RecordRuns records =
                 new RecordRuns().add(COUNTS, new ByteWriter().signed(initial).signed(left));
-        return counted.save(records, PARTY).add(WAITER, waiters.toArray());
+        return counted.save(records, PARTY).add(WAITER, waitersOf(ROUND));
     }
 
     @Override
@@ -130,7 +123,7 @@ public final class LiveLatch implements LiveObject {
                     left = part.signed();
                 }
                 case PARTY -> counted.restore(part);
-                case WAITER -> waiters.add(part.varint());
+                case WAITER -> addWaiters(ROUND, part.varint(), 1);
                 default -> throw RecordRuns.unknown(tag);
             }
         });
@@ -138,6 +131,6 @@ public final class LiveLatch implements LiveObject {
 
     @Override
     public long bytes() {
-        return 40 + counted.bytes() + waiters.bytes();
+        return 40 + counted.bytes() + waiterBytes();
     }
 }

@@ -16,7 +16,7 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     private int count;
 
     /** By party. It is empty in a round that only log entries before version 3 have reached. */
-    private int[] fingerprints = {};
+    private long[] fingerprints = {};
 
     OpenRound(long number, Terms terms, BitSet counted) {
         this.number = number;
@@ -57,13 +57,13 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
 
     private static void reserveFingerprints(Terms terms, Invocation call) {
         if (!call.isBeforeVersion3()) {
-            call.reserve((long) Integer.BYTES * terms.parties());
+            call.reserve((long) Long.BYTES * terms.parties());
         }
     }
 
     private void count(Contribution given, Invocation call) {
         if (fingerprints.length == 0 && !call.isBeforeVersion3()) {
-            fingerprints = new int[terms.parties()];
+            fingerprints = new long[terms.parties()];
         }
         for (int member = 0; member < given.members(); member++) {
             counted.set(given.party(member));
@@ -74,8 +74,8 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
         count += given.members();
     }
 
-    final boolean has(int party) {
-        return counted.get(party);
+    final boolean has(long party) {
+        return party >= 0 && party < terms.parties() && counted.get((int) party);
     }
 
     final int firstParty() {
@@ -87,7 +87,7 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     }
 
     /** Changes as parties count. */
-    final int[] fingerprints() {
+    final long[] fingerprints() {
         return fingerprints;
     }
 
@@ -96,7 +96,7 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     }
 
     final long bytes() {
-        return 160 + terms.parties() / 4 + Footprint.ofArray(4L * fingerprints.length) + collectedBytes();
+        return 160 + terms.parties() / 4 + Footprint.ofArray(8L * fingerprints.length) + collectedBytes();
     }
 
     final ByteWriter writeParties(ByteWriter out) {
@@ -107,7 +107,7 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
         return BitSet.valueOf(in.blob());
     }
 
-    final void restoreFingerprints(int[] restored) {
+    final void restoreFingerprints(long[] restored) {
         fingerprints = restored;
     }
 }

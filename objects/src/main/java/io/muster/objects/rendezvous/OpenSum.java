@@ -25,7 +25,7 @@ final class OpenSum extends OpenRound {
     private final Accumulator accumulator;
 
     /** How often each element has wrapped upwards, less downwards. Empty until one may have. Never changed in place. */
-    private int[] carries = {};
+    private long[] carries = {};
 
     private OpenSum(long number, int parties, Merge merge, BitSet counted, Accumulator accumulator) {
         super(number, new Terms(parties, Contributions.nameOf(merge), accumulator.layout()), counted);
@@ -62,7 +62,7 @@ final class OpenSum extends OpenRound {
             // A combined call whose result is an error is taken to have changed nothing.
             throw new Refusal(Status.OVERFLOW, "the total of round " + number + " might not fit");
         } else {
-            call.reserve((long) Integer.BYTES * (accumulator.layout().length() - carries.length));
+            call.reserve((long) Long.BYTES * (accumulator.layout().length() - carries.length));
             addWrapping(total);
         }
     }
@@ -117,14 +117,14 @@ final class OpenSum extends OpenRound {
 
     @Override
     long collectedBytes() {
-        return accumulator.bytes() + Footprint.ofArray((long) Integer.BYTES * carries.length);
+        return accumulator.bytes() + Footprint.ofArray((long) Long.BYTES * carries.length);
     }
 
     @Override
     void save(RoundsSnapshot saved) {
         ByteWriter header = writeParties(merge.writeTo(new ByteWriter().varint(terms.parties())));
         saved.addSum(number, header.toArray(), accumulator.snapshot());
-        saved.addInts(RoundsSnapshot.CARRIES, number, carries);
+        saved.addLongs(RoundsSnapshot.CARRIES, number, carries);
     }
 
     /** Reads the header that {@link #save} gave, and the accumulator's first piece. */
@@ -136,7 +136,7 @@ final class OpenSum extends OpenRound {
         accumulator.readLaterPiece(in);
     }
 
-    void restoreCarries(int[] restored) {
+    void restoreCarries(long[] restored) {
         carries = restored;
     }
 }

@@ -13,7 +13,7 @@ final class PartyValue implements Contribution {
     private final Terms terms;
     private final int party;
     private final byte[] result;
-    private final int fingerprint;
+    private final long fingerprint;
 
     private PartyValue(long round, Terms terms, int party, byte[] result) {
         this.round = round;
@@ -27,7 +27,7 @@ final class PartyValue implements Contribution {
     static PartyValue read(Arguments arguments, boolean broadcast) {
         int parties = (int) arguments.integer("PARTIES", 1, Roster.MAX_PARTIES);
         int party = (int) arguments.integer("PARTY", 0, parties - 1);
-        long round = arguments.integer("ROUND", 0, Long.MAX_VALUE - 1);
+        long round = arguments.integer("ROUND", 0, Rendezvous.LAST_ROUND);
         long root = broadcast ? arguments.integer("ROOT", 0, parties - 1) : party;
         if (root != party && arguments.hasMore()) {
             throw arguments.bad("only the root, party " + root + ", gives a VALUE");
@@ -69,7 +69,7 @@ final class PartyValue implements Contribution {
     }
 
     @Override
-    public int fingerprint(int member) {
+    public long fingerprint(int member) {
         return fingerprint;
     }
 }

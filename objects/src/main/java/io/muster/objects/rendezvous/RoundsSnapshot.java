@@ -37,18 +37,18 @@ final class RoundsSnapshot implements LiveObject.Saved {
     }
 
     /** The array must not change. */
-    void addInts(int tag, long round, int[] numbers) {
-        records.add(tag, numbers.length == 0 ? 0 : 1, (out, i) -> writeInts(out.varint(round), numbers));
+    void addLongs(int tag, long round, long[] numbers) {
+        records.add(tag, numbers.length == 0 ? 0 : 1, (out, i) -> writeLongs(out.varint(round), numbers));
     }
 
-    static void writeInts(ByteWriter out, int[] numbers) {
+    static void writeLongs(ByteWriter out, long[] numbers) {
         out.varint(numbers.length);
-        Arrays.stream(numbers).forEach(out::i32);
+        Arrays.stream(numbers).forEach(out::i64);
     }
 
-    static int[] readInts(ByteReader in) {
-        int[] numbers = new int[in.count()];
-        Arrays.setAll(numbers, i -> in.i32());
+    static long[] readLongs(ByteReader in) {
+        long[] numbers = new long[in.count()];
+        Arrays.setAll(numbers, i -> in.i64());
         return numbers;
     }
 

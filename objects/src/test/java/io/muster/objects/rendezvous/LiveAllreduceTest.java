@@ -113,6 +113,26 @@ class LiveAllreduceTest {
     }
 
     @Test
+    void anInvalidFirstContributionFailsItsRoundForAll() {
+        Map<String, Function<Integer, Reply>> mistakes = Map.of(
+                "PARTY must be from 0 to 2", round -> reduce(3, 3, round, 1),
+                "OP must be", round -> allreduce.send("reduce", 3, 1, round, "mean", new long[1]),
+                "bool has no sum", round -> allreduce.send("contribute", 3, 1, round, "sum", new boolean[1]),
+                "only the root", round -> allreduce.send("broadcast", 3, 1, round, 0, "mine"));
+        int round = 0;
+        for (var mistake : mistakes.entrySet()) {
+            Reply early = reduce(3, 0, ++round, 1);
+            assertThat(mistake.getValue().apply(round).status()).isEqualTo(Status.BAD_ARGUMENT);
+            mistake.getValue().apply(++round);
+            allreduce.reload();
+            for (Reply reply : List.of(early, reduce(3, 2, round, 1))) {
+                assertThat(reply.status()).isEqualTo(Status.ABORTED);
+                assertThat(reply.message()).contains(mistake.getKey());
+            }
+        }
+    }
+
+    @Test
     void onlyTheTotalMustFit() {
         Random random = new Random(2);
         Set<Status> seen = EnumSet.noneOf(Status.class);
@@ -181,7 +201,7 @@ class LiveAllreduceTest {
         allreduce.send("broadcast", 3, 0, 0, 1);
         allreduce.reload();
         assertThat(root.isWaiting()).isTrue();
-        allreduce.assertRefused(Status.BAD_ARGUMENT, "only the root", "broadcast", 3, 2, 0, 1, "mine");
+        allreduce.assertRefused(Status.BAD_ARGUMENT, "only the root", "broadcast", 3, 0, 0, 1, "mine");
         assertThat(List.of(allreduce.call("broadcast", 3, 2, 0, 1), root.value()))
                 .containsOnly("model");
 

@@ -1,8 +1,12 @@
 package io.muster.state.apply;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
@@ -99,6 +103,19 @@ final class Dispatcher {
             host.complete(refusal.result());
         }
         return true;
+    }
+
+    /** Tells the call's object, if others may be waiting there for this call, that it was refused for good. */
+    void reportRefusal(NamespaceState space, CallView call, long key, byte[] refusal, Replies replies) {
+        StoredObject object = space.objectOf(call, key);
+        if (object != null
+                && object.live instanceof LiveObject.Collective collective
+                && call.type().toString().equals(object.live.type().name())
+                && !host.isBeforeVersion3()) {
+            ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+            String cause = new String(refusal, 1, refusal.length - 1, UTF_8);
+            host.change(space, key, object, replies, context -> collective.onRefusal(arguments, cause, context));
+        }
     }
 
     private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {

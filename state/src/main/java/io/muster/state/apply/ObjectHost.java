@@ -271,6 +271,11 @@ final class ObjectHost implements Invocation {
     }
 
     @Override
+    public long freeBytes() {
+        return account.freeForData();
+    }
+
+    @Override
     public boolean isVersion1() {
         return account.isVersion1();
     }

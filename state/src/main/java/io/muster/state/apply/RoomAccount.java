@@ -74,6 +74,11 @@ final class RoomAccount {
         return room == null || room.version2();
     }
 
+    /** Older entries told objects nothing of their room. */
+    long freeForData() {
+        return room == null || room.version2() ? Long.MAX_VALUE : room.forData();
+    }
+
     /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */
     boolean refusesRestore(boolean full) {
         return room == null ? full : room.diskLow() || room.forRecords() <= 0;

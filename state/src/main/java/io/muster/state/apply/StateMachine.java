@@ -300,6 +300,7 @@ public final class StateMachine implements GroupState {
                 }
                 return;
             }
+            dispatcher.reportRefusal(space, call, envelope.objectKey(), refusal, replies);
             host.complete(refusal);
         }
         finish(space, client == null ? clients.create(call) : client, envelope, replies);

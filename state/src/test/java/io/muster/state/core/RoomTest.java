@@ -138,6 +138,34 @@ class RoomTest {
     }
 
     @Test
+    void aPartyThatFindsNoRoomFailsItsRoundForTheOthers() {
+        long waiting = group.send(generated(1, 1).call("allreduce", "a", "allgather", 3, 0, 0, 1));
+        allow(new Room(PLENTY, MIB / 2, MIB / 2, false));
+        assertThat(group.call(generated(2, 1).call("allreduce", "a", "allgather", 3, 1, 0, new byte[MIB])))
+                .isEqualTo(Status.FULL);
+
+        assertThat(group.answer(waiting)).isEqualTo(Status.ABORTED);
+        assertThat(group.restored().message(generated(3, 1).call("allreduce", "a", "allgather", 3, 2, 0, 1)))
+                .contains("party 1 was refused", "short of memory");
+    }
+
+    @Test
+    void anAllreduceLetsGoOfOldTotalsBeforeTheyFillANode() {
+        double[] vector = new double[MIB / Double.BYTES];
+        for (int round = 0; round < 100; round++) {
+            long free = 24 * MIB - group.state.bytes();
+            allow(new Room(PLENTY, free, free, false));
+            assertThat(group.call(
+                            generated(1, round + 1).call("allreduce", "a", "contribute", 1, 0, round, "sum", vector)))
+                    .isNull();
+        }
+        assertThat(group.call(generated(2, 1).call("allreduce", "a", "total", 97)))
+                .isEqualTo(vector);
+        assertThat(group.call(generated(2, 2).call("allreduce", "a", "total", 80)))
+                .isEqualTo(Status.FAILED);
+    }
+
+    @Test
     void aMergeOfManyKeysAsksForAllItsRoomAtOnce() {
         Map<String, SparseLongs> vectors = new HashMap<>();
         IntStream.range(0, 20).forEach(key -> vectors.put("k" + key, ONE_MIB));

@@ -2,6 +2,7 @@ package io.muster.simulation.check;
 
 import static java.util.Comparator.comparingLong;
 
+import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Model;
 import io.muster.simulation.model.ModelRequest;
@@ -118,12 +119,14 @@ public final class History {
         return end;
     }
 
-    /** Null if every attempt was turned away, so that the call must have had no effect. */
+    /** Null if every attempt was turned away, so that the call must have had no effect. Only an allreduce may notice. */
     private static @Nullable ObservedCall asOneCall(List<Attempt> all) {
         List<Attempt> attempts =
                 all.stream().filter(attempt -> !attempt.wasTurnedAway()).toList();
         if (attempts.isEmpty()) {
-            return null;
+            Attempt last = all.getLast();
+            ModelRequest notice = last.ended(Status.FULL) ? last.request.noticeOfRefusal() : null;
+            return notice == null ? null : new ObservedCall(last.caller, notice, last.sent, ObservedCall.NEVER, null);
         }
         Attempt first = attempts.getFirst();
         List<Attempt> answered = attempts.stream()

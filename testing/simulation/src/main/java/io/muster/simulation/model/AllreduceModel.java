@@ -48,7 +48,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
     @Override
     public Model run(int call, ModelRequest request, Answers answers) {
         return switch (request.method()) {
-            case "reduce", "contribute", "allgather" -> contribute(call, request, answers);
+            case "reduce", "contribute", "allgather", "refused" -> contribute(call, request, answers);
             case "total" -> new AllreduceModel(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
             case "status" -> {
                 long waiting = rounds.values().stream()
@@ -75,6 +75,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
         Round round = rounds.getOrDefault(number, new Round(request.number(0), length, new TreeMap<>(), false));
         boolean fits = round.parties == request.number(0) && round.length == length;
         Vector first = round.vectors.get(request.number(1));
+        fits &= !request.method().equals("refused");
         if (round.failed || (!fits && first == null && !round.isOver())) {
             answers.fail(call, Status.ABORTED);
             Round failed = new Round(round.parties, round.length, new TreeMap<>(), true);

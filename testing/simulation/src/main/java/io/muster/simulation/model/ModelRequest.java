@@ -73,6 +73,13 @@ public record ModelRequest(
         return isRead() || isRepeatableWait() ? null : this;
     }
 
+    /** What its object hears if the log refuses this request for want of room, or null for nothing. */
+    public @Nullable ModelRequest noticeOfRefusal() {
+        return type.equals("allreduce") && arguments.size() > 3
+                ? new ModelRequest(type, name, "refused", arguments, CallHeader.NO_WAIT_LIMIT)
+                : null;
+    }
+
     public boolean hasWaitLimit() {
         return waitLimitMillis != CallHeader.NO_WAIT_LIMIT;
     }
