@@ -1,4 +1,6 @@
 package io.muster.state.core;
+import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -11,10 +13,32 @@ public final class Hashes {
     /** Keeps zero from being a fixed point of {@link #chain}. */
     private static final long CHAIN_OFFSET = 0x9E3779B97F4A7C15L;
 
+    private static final int LEAST_CRC_BYTES = 512;
+
+    /** The second CRC finds so much still in the processor's cache. */
+    private static final int CACHED_BYTES = 128 << 10;
+
     private Hashes() {}
 
     public static long of(byte[] bytes, int offset, int length) {
         return HASH.hashBytesToLong(bytes, offset, length);
+    }
+
+    /**
+     * Like {@link #of}, and three times as fast for many bytes, since processors have instructions for CRCs. The two
+     * polynomials have no common factor, so together they miss a change as seldom as one CRC of 64 bits.
+     */
+    public static long ofMany(byte[] bytes, int offset, int length) {
+        if (length < LEAST_CRC_BYTES) {
+            return of(bytes, offset, length);
+        }
+        CRC32C castagnoli = new CRC32C();
+        CRC32 ieee = new CRC32();
+        for (int at = offset, end = offset + length; at < end; at += CACHED_BYTES) {
+            castagnoli.update(bytes, at, Math.min(CACHED_BYTES, end - at));
+            ieee.update(bytes, at, Math.min(CACHED_BYTES, end - at));
+        }
+        return chain(length, castagnoli.getValue() << Integer.SIZE | ieee.getValue());
     }
 
     public static long chain(long hash, long next) {

@@ -53,7 +53,7 @@ final class SavedObject implements SavedItem {
             writeAlarm(out, alarms[nextAlarm], times[nextAlarm]);
             nextAlarm++;
         }
-        digest = Hashes.chain(digest, Hashes.of(out.array(), from, out.size() - from));
+        digest = Hashes.chain(digest, Hashes.ofMany(out.array(), from, out.size() - from));
         return hasParts || nextAlarm < alarms.length;
     }
 

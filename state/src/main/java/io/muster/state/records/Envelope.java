@@ -37,7 +37,11 @@ public final class Envelope {
      * on the operation alone.
      */
     public static long fingerprintOf(CallView call) {
-        long operation = Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
+        int length = call.end() - call.operationOffset();
+        // A call that its caller has numbered or named may meet the record that an earlier release made.
+        long operation = call.kind() == CallHeader.NAMED || call.kind() == CallHeader.STEP
+                ? Hashes.of(call.bytes(), call.operationOffset(), length)
+                : Hashes.ofMany(call.bytes(), call.operationOffset(), length);
         return operation ^ ((long) call.nonce() << Integer.SIZE);
     }
 
