@@ -1,4 +1,5 @@
 package io.muster.replication;
+import java.util.function.Consumer;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -37,11 +38,16 @@ public final class MessageCodec {
     private MessageCodec() {}
 
     public static void write(ByteWriter out, RaftMessage message) {
+        write(out, message, out::blob);
+    }
+
+    /** Leaves each entry's length and bytes to the caller, who may spare them a copy. */
+    public static void write(ByteWriter out, RaftMessage message, Consumer<byte[]> writeBlob) {
         out.varint(message.term());
         switch (message) {
             case Append m -> {
                 m.previous().write(out.u8(APPEND));
-                writeEntries(out, m.entries());
+                writeEntries(out, m.entries(), writeBlob);
                 out.varint(m.commit()).varint(m.trimIndex()).varint(m.round()).varint(m.epoch());
                 out.varint(m.membershipVersion()).bool(m.isUrgent());
             }
@@ -72,7 +78,7 @@ public final class MessageCodec {
             case Fetch m -> out.u8(FETCH).i64(m.life()).varint(m.afterIndex());
             case Copy m -> {
                 m.previous().write(out.u8(COPY).i64(m.life()));
-                writeEntries(out, m.entries());
+                writeEntries(out, m.entries(), writeBlob);
                 m.last().write(out.varint(m.commit()));
             }
         }
@@ -128,10 +134,10 @@ public final class MessageCodec {
         };
     }
 
-    private static void writeEntries(ByteWriter out, List<Entry> entries) {
+    private static void writeEntries(ByteWriter out, List<Entry> entries, Consumer<byte[]> writeBlob) {
         out.varint(entries.size());
         for (Entry entry : entries) {
-            out.varint(entry.term()).blob(entry.bytes());
+            out.varint(entry.term()); writeBlob.accept(entry.bytes());
         }
     }
 

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of a turn into one packet for each peer and lane, and notes when each peer was last heard. */
 public final class Peers {
     private static final int PACKET_BYTES = 512 << 10;
+ private static final int ATTACHED_BYTES = 8 << 10;
 
-    private static final int ATTACHED_BYTES = 2 << 20;
+    
 
     /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones. */
     private static final long REOPEN_AFTER_MILLIS = 1500;
@@ -66,17 +67,17 @@ public final class Peers {
         }
     }
 
+    /** A large payload that is only pointed to, and its place in the packet. The bulk lane's threads copy it. */
+    private record Attachment(ByteReader bytes, int at) {}
+
     private static final class Outbox {
         final int node;
         final Lane lane;
         final ByteWriter packet = new ByteWriter();
         boolean mayWait;
 
-        /** A large payload that is only pointed to, and its place in the packet. */
-        @Nullable
-        ByteReader attached;
-
-        int attachedAt;
+        final List<Attachment> attachments = new ArrayList<>(0);
+        int attachedBytes;
 
         Outbox(int node, Lane lane) {
             this.node = node;
@@ -128,7 +129,7 @@ public final class Peers {
 
     /** Starts a message, whose fields the caller writes at once. One to this node itself arrives in a later turn. */
     public ByteWriter begin(int node, Lane lane, Topic topic) {
-        if (lastBegun != null && (lastBegun.packet.size() >= PACKET_BYTES || lastBegun.attached != null)) {
+        if (lastBegun != null && lastBegun.packet.size() + lastBegun.attachedBytes >= PACKET_BYTES) {
             send(lastBegun); // Or a largest call would be held once for each peer.
         }
         Peer peer = peer(node);
@@ -152,11 +153,11 @@ public final class Peers {
     public void writeBlob(ByteReader bytes) {
         Outbox outbox = requireNonNull(lastBegun);
         outbox.packet.varint(bytes.remaining());
-        if (bytes.remaining() < ATTACHED_BYTES || outbox.attached != null || outbox.node == self) {
+        if (bytes.remaining() < ATTACHED_BYTES || outbox.lane != Lane.BULK || outbox.node == self) {
             outbox.packet.raw(bytes.array(), bytes.position(), bytes.remaining());
         } else {
-            outbox.attached = new ByteReader(bytes.array(), bytes.position(), bytes.remaining());
-            outbox.attachedAt = outbox.packet.size();
+            outbox.attachments.add(new Attachment(new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), outbox.packet.size()));
+ outbox.attachedBytes += bytes.remaining();
         }
     }
 
@@ -255,21 +256,29 @@ public final class Peers {
         }
         if (outbox.node == self) {
             toSelf.accept(packet.toArray());
-        } else if (outbox.attached != null) {
-            byte[] rest = packet.toArray();
-            int at = outbox.attachedAt;
-            network.send(
-                    outbox.node,
-                    addressOf(outbox.node),
-                    outbox.lane,
-                    List.of(new ByteReader(rest, 0, at), outbox.attached, new ByteReader(rest, at, rest.length - at)));
-            outbox.attached = null;
+        } else if (!outbox.attachments.isEmpty()) {
+            network.send(outbox.node, addressOf(outbox.node), outbox.lane, takeParts(outbox));
         } else if (outbox.mayWait) {
             network.sendSoon(outbox.node, addressOf(outbox.node), outbox.lane, packet.array(), packet.size());
         } else {
             network.send(outbox.node, addressOf(outbox.node), outbox.lane, packet.array(), packet.size());
         }
         packet.clear();
+    }
+
+    private static List<ByteReader> takeParts(Outbox outbox) {
+        byte[] rest = outbox.packet.toArray();
+        List<ByteReader> parts = new ArrayList<>();
+        int from = 0;
+        for (Attachment attachment : outbox.attachments) {
+            parts.add(new ByteReader(rest, from, attachment.at - from));
+            parts.add(attachment.bytes);
+            from = attachment.at;
+        }
+        parts.add(new ByteReader(rest, from, rest.length - from));
+        outbox.attachments.clear();
+        outbox.attachedBytes = 0;
+        return parts;
     }
 
     private void beginPacket(int node, ByteWriter packet) {

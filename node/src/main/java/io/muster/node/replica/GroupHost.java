@@ -1,4 +1,5 @@
 package io.muster.node.replica;
+import io.muster.protocol.ByteReader;
 
 import io.muster.node.entry.AppendLanes;
 import io.muster.node.env.Lane;
@@ -54,7 +55,7 @@ final class GroupHost implements ReplicaHost {
         ByteWriter out = !members.isEmpty()
                 ? peers.beginWithWatermarks(node, lane, Topic.REPLICATION, members)
                 : answered ? peers.ask(node, lane, Topic.REPLICATION) : peers.begin(node, lane, Topic.REPLICATION);
-        MessageCodec.write(out.varint(group), message);
+        MessageCodec.write(out.varint(group), message, entry -> peers.writeBlob(new ByteReader(entry)));
         return out;
     }
 
