@@ -130,7 +130,7 @@ public final class Relay {
      * work is left for another turn.
      */
     public boolean turn() {
-        writes.beginTurn(pending.size() - pending.waitingCount());
+        writes.beginTurn(pending.size() - pending.waitingCount(), replies.takeSharedCount());
         while (replies.hasOrdinary() && writes.hasRoom()) {
             replies.takeSomeOrdinary();
         }

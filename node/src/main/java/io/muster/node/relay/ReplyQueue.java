@@ -24,6 +24,7 @@ final class ReplyQueue {
     private final Queue<Batch> bulk = new ArrayDeque<>();
     private final ReplyBatch.Reader reader;
     private final PendingCalls pending;
+    private int sharedReplies;
     private final long[] tags = new long[REPLIES_PER_GO];
 
     /** With a shared result, the batch is only tags. */
@@ -42,8 +43,17 @@ final class ReplyQueue {
         return !bulk.isEmpty();
     }
 
+    /** How many ordinary replies with a shared result have come since this was last asked. */
+    int takeSharedCount() {
+        int count = sharedReplies;
+        sharedReplies = 0;
+        return count;
+    }
+
     void add(ByteReader in, @Nullable ByteReader shared, Runnable taken) {
-        (shared != null && shared.remaining() >= Frames.BULK_BYTES ? bulk : batches).add(new Batch(in, shared, taken));
+        boolean isBulk = shared != null && shared.remaining() >= Frames.BULK_BYTES;
+        (isBulk ? bulk : batches).add(new Batch(in, shared, taken));
+        sharedReplies += shared == null || isBulk ? 0 : in.remaining() / Long.BYTES;
     }
 
     void takeSomeOrdinary() {
