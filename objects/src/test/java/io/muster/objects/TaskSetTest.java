@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskSetTest {
     private static final int LEASE_MILLIS = 1000;
@@ -83,6 +85,47 @@ class TaskSetTest {
         assertThat(node.value()).isNull();
         assertThat(tryClaim("late").value()).isNull();
         assertThat(tasks.object.bytes()).isLessThan(500);
+    }
+
+    /** The batch has one task, and a piece with that ticket in common with one other batch. */
+    private Reply tie(long batch, long task, long ticket) {
+        Reply reply = tasks.send("decide", count, batch, new long[] {task}, RECEIPTS, batch, new long[] {5, ticket, 2});
+        tasks.reload();
+        return reply;
+    }
+
+    private static Object committed(Reply decision) {
+        return ((List<?>) decision.value()).get(0);
+    }
+
+    @Test
+    void batchesThatShareAPieceCommitTogether() {
+        count = batchSize = 2;
+        claim("ada");
+        Reply first = tie(1, 0, 9);
+        assertThat(first.isWaiting()).isTrue();
+        assertThat(List.of(tie(2, 1, 9), first))
+                .allMatch(reply -> committed(reply).equals(true));
+        assertThat(status("writing")).isEqualTo(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"another copy", "same task", "won", "given up"})
+    void batchesThatShareAPieceAreRefusedTogether(String flaw) {
+        count = batchSize = 3;
+        claim("ada");
+        Reply first = tie(1, 0, 9);
+        if (flaw.equals("won")) {
+            complete(0);
+        } else if (flaw.equals("given up")) {
+            assertThat(tasks.call("settle", 1, id("nobody"))).isEqualTo(false);
+        }
+        Reply second = tie(2, flaw.equals("same task") ? 0 : 1, flaw.equals("another copy") ? 10 : 9);
+        pass(1000);
+
+        assertThat(List.of(first, second)).allMatch(reply -> committed(reply).equals(false));
+        assertThat(tasks.call("settle", 2, id("ada"))).isEqualTo(false);
+        assertThat(status("writing")).isEqualTo(0L);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.muster.node.entry.EntryBatch;
 import io.muster.node.env.NodeClock;
 import io.muster.node.flow.FollowerOffers;
 import io.muster.node.status.PathEvent;
+import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.SystemCall;
@@ -59,6 +60,7 @@ final class Primary {
     private final BulkCalls bulk = new BulkCalls();
 
     private final PrimaryCombiner totals;
+    private final OfferedPieces offered;
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
@@ -83,6 +85,7 @@ final class Primary {
         this.group = group;
         this.leader = leader;
         totals = new PrimaryCombiner(services.clock()::nanos);
+        offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         lastProposalAt = services.clock().now();
         nextAuditAt = lastProposalAt
                 + services.random().nextLong(services.settings().auditMillis())
@@ -95,6 +98,7 @@ final class Primary {
                 || held.bytes() > 0
                 || !bulk.isEmpty()
                 || !retries.isEmpty()
+                || !offered.isEmpty()
                 || !totals.isEmpty();
     }
 
@@ -106,7 +110,7 @@ final class Primary {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
             readBytes += length;
         } else if (kind == Envelopes.Kind.WRITES && !busy) {
-            held.add(bytes, offset, length);
+            offered.sift(bytes, offset, length);
         } else if (kind == Envelopes.Kind.COMBINED && !busy) {
             services.counters().add(PathEvent.COMBINED_CALLS_ADDED_AT_PRIMARY, totals.add(from, bytes, offset, length));
         } else if (kind == Envelopes.Kind.RETRIES && group.isBusy() && !busy) {
@@ -122,6 +126,7 @@ final class Primary {
     }
 
     void propose() {
+        offered.sendOverdue();
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
             batchEnds.dequeueLong();
         }
@@ -230,7 +235,13 @@ final class Primary {
 
     /** The calls that have been taken and not yet applied. */
     long queuedBytes() {
-        return totals.bytes() + held.bytes() + bulk.bytes() + gathered.bytes() + readBytes + unappliedBytes();
+        return totals.bytes()
+                + offered.bytes()
+                + held.bytes()
+                + bulk.bytes()
+                + gathered.bytes()
+                + readBytes
+                + unappliedBytes();
     }
 
     private long unappliedBytes() {

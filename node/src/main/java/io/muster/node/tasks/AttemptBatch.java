@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Attempts at different tasks that count together or not at all, on their way from a batcher to their objects. While it is
@@ -32,6 +33,9 @@ final class AttemptBatch {
 
     /** Whether a member could be doing another task. */
     boolean hurried;
+
+    /** Set as it is sealed, if its pieces may be added to other nodes'. */
+    Offer.@Nullable Progress progress;
 
     private final IntSet tasks = new IntOpenHashSet();
     private final AttemptBatcher batcher;
@@ -59,11 +63,12 @@ final class AttemptBatch {
                 helpers,
                 new Upload.Label(batcher.set, id, members.getFirst().worker),
                 0,
+                progress,
                 this::moveOn,
                 staged -> {
                     byte[] failure = staged.failure();
                     if (failure == null) {
-                        commit(port, id, staged.receipts(), WorkerCall.SEND_AGAIN);
+                        commit(port, id, staged.receipts(), staged.shares(), WorkerCall.SEND_AGAIN);
                     } else {
                         // Only this node knows of the batch, so nobody will ask for its commit.
                         new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
@@ -77,11 +82,11 @@ final class AttemptBatch {
     }
 
     /** If the batch is refused, {@code again} is the answer for the members whose tasks are still to be won. */
-    void commit(BatcherPort port, long id, long[] receipts, byte[] again) {
+    void commit(BatcherPort port, long id, long[] receipts, long[] shares, byte[] again) {
         long[] numbers =
                 members.stream().mapToLong(member -> member.task).distinct().toArray();
         StagedBatch staged = new StagedBatch(port, batcher.set, id, receipts, this::moveOn);
-        var decide = batcher.set.operation("decide", batcher.count, id, numbers, receipts, batcher.id);
+        var decide = batcher.set.operation("decide", batcher.count, id, numbers, receipts, batcher.id, shares);
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, decide, this::moveOn, result -> {
             if (!(SetAddress.isOk(result) && SetAddress.valueOf(result) instanceof List<?> decision)) {
                 if (result[0] == Status.ABORTED.code() || result[0] == Status.DELETED.code()) {

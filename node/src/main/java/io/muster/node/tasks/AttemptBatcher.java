@@ -45,6 +45,7 @@ final class AttemptBatcher {
     private final Map<Kind, AttemptBatch> open = new EnumMap<>(Kind.class);
 
     private int batchesUnderWay;
+    private long firstAttemptsSent;
     private long usedAt;
 
     AttemptBatcher(AttemptBatchers node, SetAddress set, int count, long id) {
@@ -89,7 +90,7 @@ final class AttemptBatcher {
         AttemptBatch batch = new AttemptBatch(this, node.newPiles(), usedAt);
         batch.add(caller, usedAt);
         batchesUnderWay++;
-        batch.commit(caller.port, id, receipts, CommonResults.of(false));
+        batch.commit(caller.port, id, receipts, new long[0], CommonResults.of(false));
     }
 
     private AttemptBatch batchFor(WorkerCall caller, boolean expected) {
@@ -147,10 +148,22 @@ final class AttemptBatcher {
     private void seal(BatcherPort port, AttemptBatch batch) {
         batch.sealed = true;
         batchesUnderWay++;
+        if (open.get(Kind.FIRST) == batch) {
+            firstAttemptsSent += batch.members.size();
+            batch.progress = endsTheSet(batch) ? new Offer.Progress(firstAttemptsSent, count) : null;
+        }
         open.values().remove(batch);
         if (batch.adding == 0) {
             port.atEndOfTurn(() -> batch.send(port));
         }
+    }
+
+    /** Whether nearly all of this node's work is in it, and its workers will do nothing but wait for the set. */
+    private boolean endsTheSet(AttemptBatch batch) {
+        return (claims.isExhausted() || !batch.hurried)
+                && !batch.hasStrangers
+                && claims.workers() <= batch.members.size() / 4
+                && batch.members.stream().allMatch(member -> member.claim != null);
     }
 
     synchronized void noteUnclaimed(long unclaimed) {

@@ -8,6 +8,7 @@ import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.TaskCalls;
@@ -31,6 +32,12 @@ public final class AttemptBatchers {
     private static final Set<String> NODES_METHODS =
             Set.of("grant", "watch", "decide", "applied", "settle", "join", "commit");
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** What is added up on any node, and on a large one. Larger operands' exact total could outgrow a call. */
+    private static final int LEAST_OPERAND_BYTES = 4 << 20;
+
+    private static final int MOST_OPERAND_BYTES = Limits.MODEST_PAYLOAD_BYTES;
+
     private static final long LONGEST_LIMIT_MILLIS = 1L << 40;
 
     private final Map<Key, AttemptBatcher> batchers = new ConcurrentHashMap<>();
@@ -115,7 +122,7 @@ public final class AttemptBatchers {
         List<WorkerCall> callers = List.of(caller);
         Upload.Label label = new Upload.Label(set, batch, caller.worker);
         caller.port.atEndOfTurn(() ->
-                piles.stage(caller.port, List.of(), label, part, () -> WorkerCall.moveOn(callers), staged -> {
+                piles.stage(caller.port, List.of(), label, part, null, () -> WorkerCall.moveOn(callers), staged -> {
                     piles.release();
                     byte[] failure = staged.failure();
                     if (failure == null) {
@@ -131,7 +138,7 @@ public final class AttemptBatchers {
         if (heldBytes.get() > maxBytes) {
             throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
         }
-        return TaskWrite.readAll(arguments);
+        return TaskWrite.readAll(arguments, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
     }
 
     private static long[] readStaged(Arguments arguments) {

@@ -66,6 +66,11 @@ final class Claims {
         return working.containsKey(worker);
     }
 
+    /** How many are at work. */
+    int workers() {
+        return working.size();
+    }
+
     boolean expectsAttempts() {
         return !working.isEmpty() || !queued.isEmpty() || callsUnderWay > 0;
     }

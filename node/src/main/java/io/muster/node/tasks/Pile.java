@@ -17,13 +17,15 @@ final class Pile {
 
     private static final int PIECE_WRITES = 1024;
 
-    /** A total stops growing here, as when calls of merge-all have different keys. */
+    /** A total stops growing here, as when calls of merge-all have different keys, unless one operand needs more. */
     private static final long MOST_TOTAL_BYTES = 12 << 20;
 
     private static final int BYTES_PER_ENTRY = 128;
 
     private final List<Entry> entries = new ArrayList<>(1);
     private final Map<Target, Entry> totals = new HashMap<>(2);
+
+    private int longestTotal;
 
     private record Target(String object, Object withinObject) {}
 
@@ -44,7 +46,8 @@ final class Pile {
 
         /** Returns the bytes gained, or {@link Long#MIN_VALUE} if the two do not go together. */
         private synchronized long absorb(Partial more) {
-            return total != null && weight <= MOST_TOTAL_BYTES && total.absorb(more) ? weigh() : Long.MIN_VALUE;
+            long most = Math.max(MOST_TOTAL_BYTES, more.growth() * 5 / 2); // Two layers, and a sparse third.
+            return total != null && weight <= most && total.absorb(more) ? weigh() : Long.MIN_VALUE;
         }
 
         private long weigh() {
@@ -75,7 +78,7 @@ final class Pile {
     long add(TaskWrite write) {
         Partial partial = write.partial();
         Target target = partial == null ? null : new Target(write.object(), partial.target());
-        Entry open = target == null ? null : totalFor(target);
+        Entry open = target == null ? null : totalFor(target, write.length());
         long gained = open == null || partial == null ? Long.MIN_VALUE : open.absorb(partial);
         if (gained != Long.MIN_VALUE) {
             return gained;
@@ -91,8 +94,18 @@ final class Pile {
         return gained;
     }
 
-    private synchronized @Nullable Entry totalFor(Target target) {
+    private synchronized @Nullable Entry totalFor(Target target, int length) {
+        longestTotal = Math.max(longestTotal, length);
         return totals.get(target);
+    }
+
+    /** The size of its longest write that can be added to others, as that came. */
+    synchronized int longestTotal() {
+        return longestTotal;
+    }
+
+    synchronized List<Entry> entries() {
+        return entries;
     }
 
     /** Its entries, cut into runs that are staged by one call each, and must be applied in order. */

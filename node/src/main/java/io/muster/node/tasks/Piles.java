@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The writes of some attempts, by step and slot, until they have been staged. Any thread may add to it. */
 final class Piles {
@@ -70,6 +71,7 @@ final class Piles {
      * Stages every piece at once. Nothing more may be added.
      *
      * @param helpers relays that may take a share of the encoding, as all their workers are waiting for it
+     * @param progress set if other nodes' batches are likely to be due at the same time
      * @param stuck may be run on any of their threads
      * @param then runs on the port's
      */
@@ -78,9 +80,12 @@ final class Piles {
             Collection<BatcherPort> helpers,
             Label label,
             int part,
+            Offer.@Nullable Progress progress,
             Runnable stuck,
             Consumer<Staged> then) {
-        Upload upload = new Upload(port, label, cut(part), stuck, then);
+        List<Upload.Piece> pieces = cut(part);
+        Upload upload =
+                new Upload(port, label, pieces, progress == null ? null : Offer.of(pieces, progress), stuck, then);
         if (bytes() >= WORTH_SHARING_BYTES) {
             helpers.stream().filter(other -> other != port).forEach(other -> other.execute(() -> upload.sendOn(other)));
         }
@@ -98,7 +103,8 @@ final class Piles {
             step = place.step;
             long turn = firstTurn;
             for (List<Pile.Entry> entries : pile.getValue().pieces()) {
-                pieces.add(new Upload.Piece(turn++, place.slot, entries));
+                pieces.add(new Upload.Piece(
+                        turn++, place.slot, entries, pile.getValue().longestTotal()));
             }
             nextTurn = Math.max(nextTurn, turn);
         }

@@ -16,6 +16,7 @@ import io.muster.protocol.Values;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +40,8 @@ record TaskWrite(
         int length,
         @Nullable Partial partial,
         int growth) {
-    /** Larger operands are staged as they are, since their exact total could outgrow a call. */
-    private static final long MOST_COMBINED_GROWTH = 4 << 20;
+    /** Parsed keys take many times their bytes, so past this much an attempt's writes are staged as they are. */
+    private static final long MOST_UNPACKED_BYTES = 4 << 20;
 
     /** A dense vector grows no more than this. The rest of a sparse one's room is taken when it is applied, if need be. */
     private static final int MOST_GROWTH_PER_BYTE = 8;
@@ -62,8 +63,8 @@ record TaskWrite(
         NONE
     }
 
-    /** Reads WRITES, or throws having kept nothing. */
-    static List<TaskWrite> readAll(Arguments arguments) {
+    /** Reads WRITES, or throws having kept nothing. Operands that take more than {@code mostGrowth} are not added up. */
+    static List<TaskWrite> readAll(Arguments arguments, long mostGrowth) {
         ByteReader in = arguments.expect("WRITES", Values.LIST);
         int count = in.count();
         if (count > TaskCalls.MAX_WRITES) {
@@ -78,16 +79,14 @@ record TaskWrite(
             int length = arguments.expect("each of WRITES", Values.BYTES).count();
             int offset = in.skip(length);
             requireAllowed(call.wrapOperation(in.array(), offset, length), arguments);
-            String object = new String(
-                    in.array(), offset, call.name().offset() + call.name().length() - offset, ISO_8859_1);
+            String object = objectOf(call, offset);
             Partial partial = partialOf(call);
             boolean isSum = partial == null
                     ? call.type().is(COUNTER) && call.method().is(ADD)
                     : partial.isSum() || call.method().is(CONTRIBUTE);
             int growth = partial == null ? 0 : growthOf(partial, length);
-            // Parsed keys take many times their bytes.
             unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
-            if (partial != null && (partial.growth() > MOST_COMBINED_GROWTH || unpackedBytes > MOST_COMBINED_GROWTH)) {
+            if (partial != null && (partial.growth() > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
                 partial = null;
             }
             Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
@@ -100,6 +99,25 @@ record TaskWrite(
             lastObject = object;
         }
         return writes;
+    }
+
+    /** Reads what {@link Pile.Entry#writeTo} wrote. */
+    static TaskWrite readStaged(ByteReader in, int slot) {
+        boolean isTotal = in.bool();
+        int growth = in.natural();
+        int length = in.i32();
+        int offset = in.skip(length);
+        CallView call = new CallView().wrapOperation(in.array(), offset, length);
+        Combiner combiner = isTotal ? Objects.requireNonNull(Combiners.of(call)) : null;
+        Partial total =
+                combiner == null ? null : combiner.read(in.array(), call.argumentsOffset(), call.argumentsLength());
+        int namesLength = call.argumentsOffset() - offset;
+        return new TaskWrite(0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, growth);
+    }
+
+    private static String objectOf(CallView call, int offset) {
+        return new String(
+                call.bytes(), offset, call.name().offset() + call.name().length() - offset, ISO_8859_1);
     }
 
     static int growthOf(Partial partial, long bytes) {

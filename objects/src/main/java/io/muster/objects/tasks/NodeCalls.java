@@ -1,17 +1,23 @@
 package io.muster.objects.tasks;
 
 import io.muster.objects.core.Arguments;
+import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
+import io.muster.objects.tasks.TiedBatches.Batch;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The methods that a home node calls for many of its workers at once:
@@ -19,8 +25,9 @@ import java.util.stream.LongStream;
  * <ul>
  *   <li>{@code grant COUNT (WORKER CLAIM)...}: null if all are done, or a vector of the number of unclaimed tasks and,
  *       for each claim, how many tasks it gets and which.
- *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK}: a list of whether the batch is committed or else never will be,
+ *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK [SHARES]}: a list of whether the batch is committed or else never will be,
  *       the number of unclaimed tasks, those of its tasks that others have won, and those that are kept for others.
+ *       With SHARES, it waits for the {@link TiedBatches}.
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
  * </ul>
@@ -77,6 +84,7 @@ record NodeCalls(SetState set) {
         long[] tasks = arguments.longs("TASKS");
         long[] receipts = arguments.longs("RECEIPTS");
         long desk = arguments.integer("DESK");
+        long[] shares = arguments.hasMore() ? arguments.longs("SHARES") : NONE;
         arguments.end();
         if (set.commits.isPending(batch)) {
             call.complete(decision(true, NONE, NONE));
@@ -89,18 +97,27 @@ record NodeCalls(SetState set) {
             call.complete(decision(false, tasks, NONE));
             return;
         }
+        Batch asked = new Batch(batch, desk, tasks, receipts, shares);
+        if (shares.length > 0) {
+            call.reserve(asked.bytes());
+            if (set.tied.isCompletedBy(asked)) {
+                call.complete(
+                        decideTied(live, asked, call)
+                                ? decision(true, NONE, NONE)
+                                : decision(false, lostOf(asked, live), NONE));
+            } else {
+                set.tied.add(call.park(), asked, call.now());
+            }
+            return;
+        }
         call.reserve(receipts.length + tasks.length <= 64 ? 0 : Commits.bytesOf(receipts) + 8L * tasks.length);
-        long[] lost =
-                Arrays.stream(tasks).filter(task -> live.isWon((int) task)).toArray();
+        long[] lost = lostOf(asked, live);
         long[] open =
                 Arrays.stream(tasks).filter(task -> !live.isWon((int) task)).toArray();
         long[] barred = set.rightsOfWay.barring(desk, open, call.now());
         boolean commits = lost.length == 0 && barred.length == 0 && !set.commits.wasGivenUp(batch);
         if (commits) {
-            Arrays.stream(tasks).forEach(task -> live.win((int) task, call.now()));
-            set.commits.commit(batch, tasks.length, receipts, call.now());
-            set.done += receipts.length == 0 ? set.commits.complete(batch) : 0;
-            set.rightsOfWay.onCommitted(desk, tasks.length);
+            commit(asked, live, call.now());
         } else if (open.length > barred.length) {
             live.onSentBack(call.now());
             Set<Long> taken = Arrays.stream(barred).boxed().collect(Collectors.toSet());
@@ -113,6 +130,45 @@ record NodeCalls(SetState set) {
             set.commits.giveUp(batch); // Its writes will be discarded, so the refusal must outlast its reason.
         }
         call.complete(decision(commits, lost, barred));
+    }
+
+    /** Commits those that wait and the last that they need, or none of them. Without the last, none. */
+    boolean decideTied(Schedule live, @Nullable Batch last, Context context) {
+        long now = context.now();
+        Map<Long, Batch> waiting = set.tied.takeAll();
+        List<Batch> all = Stream.concat(waiting.values().stream(), Stream.ofNullable(last))
+                .toList();
+        Set<Long> tasks = new HashSet<>();
+        boolean commits = last != null
+                && all.stream()
+                        .allMatch(batch -> !set.commits.wasGivenUp(batch.id())
+                                && set.rightsOfWay.barring(batch.desk(), batch.tasks(), now).length == 0
+                                && Arrays.stream(batch.tasks())
+                                        .allMatch(task -> !live.isWon((int) task) && tasks.add(task)));
+        for (Batch batch : all) {
+            if (commits) {
+                commit(batch, live, now);
+            } else {
+                set.commits.giveUp(batch.id());
+                live.onSentBack(now);
+            }
+        }
+        waiting.forEach((waiter, batch) ->
+                context.wake(waiter, decision(commits, commits ? NONE : lostOf(batch, live), NONE)));
+        return commits;
+    }
+
+    private void commit(Batch batch, Schedule live, long now) {
+        Arrays.stream(batch.tasks()).forEach(task -> live.win((int) task, now));
+        set.commits.commit(batch.id(), batch.tasks().length, batch.receipts(), now);
+        set.done += batch.receipts().length == 0 ? set.commits.complete(batch.id()) : 0;
+        set.rightsOfWay.onCommitted(batch.desk(), batch.tasks().length);
+    }
+
+    private static long[] lostOf(Batch batch, Schedule live) {
+        return Arrays.stream(batch.tasks())
+                .filter(task -> live.isWon((int) task))
+                .toArray();
     }
 
     private byte[] decision(boolean committed, long[] lost, long[] barred) {

@@ -31,6 +31,7 @@ final class SetState {
 
     final Commits commits = new Commits();
     final RightsOfWay rightsOfWay = new RightsOfWay();
+    final TiedBatches tied = new TiedBatches();
     final Waiters observers = new Waiters();
     Watchers watchers = new Watchers();
 
@@ -101,6 +102,7 @@ final class SetState {
         watchers = new Watchers();
         commits.forgetGivenUp();
         rightsOfWay.clear();
+        tied.takeAll();
         observers.clear();
         context.wakeAll(result);
     }
@@ -108,6 +110,7 @@ final class SetState {
     void setTimer(Context context) {
         long now = context.now();
         long due = schedule == null ? NEVER : Math.min(schedule.reviewAt(), watchers.callAt(schedule.workAt(now)));
+        due = Math.min(due, tied.giveUpAt());
         due = Math.min(Math.min(due, commits.nextOverdueAt(now)), now + IDLE_TIMER_MILLIS);
         context.wakeAt((isDone() || deleted) && commits.isEmpty() ? -1 : due);
     }
@@ -131,6 +134,9 @@ final class SetState {
     void onTime(Context context) {
         long now = context.now();
         if (schedule != null) {
+            if (tied.giveUpAt() <= now) {
+                new NodeCalls(this).decideTied(schedule, null, context);
+            }
             schedule.reviewIfDue(now);
             if (watchers.callAt(schedule.workAt(now)) <= now) {
                 watchers.call(schedule.available(now), context);
@@ -142,12 +148,14 @@ final class SetState {
     boolean withdraw(long waiter) {
         watchers.remove(waiter);
         observers.remove(waiter);
+        tied.remove(waiter);
         return true;
     }
 
     void shiftTimes(long millis) {
         joinedAt += millis;
         commits.shiftTimes(millis);
+        tied.shiftTimes(millis);
         watchers.shiftTimes();
         rightsOfWay.clear();
         if (schedule != null) {
@@ -164,6 +172,7 @@ final class SetState {
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
         rightsOfWay.save(records);
+        tied.save(records);
         if (schedule != null) {
             schedule.save(records);
         }
@@ -179,6 +188,7 @@ final class SetState {
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
                 case RightsOfWay.TAG -> rightsOfWay.restore(part);
+                case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
                 case Watchers.WATCHER -> watchers.add(part.varint(), part.natural());
                 case Format2Set.PROGRESS -> Format2Set.restoreProgress(this, part);
@@ -212,6 +222,7 @@ final class SetState {
                 + text
                 + commits.bytes()
                 + rightsOfWay.bytes()
+                + tied.bytes()
                 + watchers.bytes()
                 + observers.bytes()
                 + (schedule == null ? 0 : schedule.bytes());

@@ -42,6 +42,9 @@ public final class StagedWrites implements LiveObject {
     long turn;
     boolean overdue;
 
+    /** How many batches have writes in it. */
+    int batches = 1;
+
     /** Null for those that have been made. */
     private final List<@Nullable Write> writes = new ArrayList<>();
 
@@ -178,6 +181,7 @@ public final class StagedWrites implements LiveObject {
                 .varint(turn);
         head.bool(overdue).text(failure == null ? "" : failure).varint(running.size());
         new TreeMap<>(running).forEach((waiter, place) -> head.varint(waiter).varint(place));
+        int savedBatches = batches;
         List<@Nullable Write> saved = new ArrayList<>(writes);
         return out -> {
             out.raw(head.toArray()).varint(saved.size());
@@ -186,6 +190,9 @@ public final class StagedWrites implements LiveObject {
                 if (write != null) {
                     out.bool(write.total).varint(write.room).blob(write.call);
                 }
+            }
+            if (savedBatches > 1) {
+                out.varint(savedBatches);
             }
             return false;
         };
@@ -207,6 +214,7 @@ public final class StagedWrites implements LiveObject {
         for (int left = in.count(); left > 0; left--) {
             add(in.bool() ? new Write(in.bool(), in.varint(), in.blob()) : null);
         }
+        batches = in.hasMore() ? in.natural() : 1;
     }
 
     @Override

@@ -39,16 +39,21 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code stage BATCH TURN SET WORKER}, followed by the writes: a ticket. A late copy gets a new one, which no
  *       commit names, so its writes can never be made.
+ *   <li>{@code stage-shared BATCH TURN SET WORKER OTHERS OFFER}: the same. OFFER is for the primary, which may add other
+ *       batches' writes, and puts their calls' origins and tags in OTHERS. Then all get a vector of the ticket, the
+ *       number of batches and BATCH.
  *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, or why one was refused.
  *   <li>{@code discard-staged BATCH TURN}: null.
  * </ul>
  */
 public final class Staging {
     public static final String STAGE = "stage";
+    public static final String SHARE = "stage-shared";
     public static final String APPLY = "apply-staged";
     public static final String DISCARD = "discard-staged";
 
     private static final byte[] STAGE_BYTES = STAGE.getBytes(UTF_8);
+    private static final byte[] SHARE_BYTES = SHARE.getBytes(UTF_8);
     private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
     private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
     private static final byte[] NOT_YET = Status.LATER.result("the writes are waiting for room or for their type");
@@ -85,6 +90,7 @@ public final class Staging {
     static boolean handles(CallView call) {
         return RangeMethods.handles(call)
                 && (call.method().is(STAGE_BYTES)
+                        || call.method().is(SHARE_BYTES)
                         || call.method().is(APPLY_BYTES)
                         || call.method().is(DISCARD_BYTES));
     }
@@ -106,13 +112,17 @@ public final class Staging {
             long key = Slots.keyOfName(name, 0, name.length);
             StoredObject found = space.objects.find(key, name, 0, name.length);
             StagedWrites staged = found != null && found.live instanceof StagedWrites writes ? writes : null;
-            if (call.method().is(STAGE_BYTES)) {
+            if (call.method().is(STAGE_BYTES) || call.method().is(SHARE_BYTES)) {
+                long[] others = {};
                 if (found == null) {
-                    staged = read(batch, turn, arguments, in);
+                    staged = new StagedWrites();
+                    staged.batch = batch;
+                    staged.turn = turn;
+                    others = read(staged, call.method().is(SHARE_BYTES), arguments, in);
                     reserve(space, call, staged, full);
                     add(space, key, new StoredObject(name, staged));
                 }
-                return staged == null ? Status.WRONG_TYPE.result("the name is taken") : Values.result(staged.ticket);
+                return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);
             }
             if (found == null || staged == null) {
                 return CommonResults.NULL;
@@ -134,16 +144,30 @@ public final class Staging {
         }
     }
 
-    private static StagedWrites read(long batch, long turn, Arguments arguments, ByteReader in) {
-        StagedWrites staged = new StagedWrites();
-        staged.batch = batch;
-        staged.turn = turn;
+    /** Returns OTHERS. */
+    private static long[] read(StagedWrites staged, boolean shared, Arguments arguments, ByteReader in) {
         staged.set = arguments.bytes("SET");
         staged.worker = arguments.integer("WORKER");
+        long[] others = shared ? arguments.longs("OTHERS") : new long[0];
+        if (shared) {
+            arguments.longs("OFFER");
+        }
+        staged.batches = 1 + others.length / 2;
         while (in.hasMore()) {
             staged.add(Write.read(in));
         }
-        return staged;
+        return others;
+    }
+
+    /** Only those whose writes are in the piece hear of it. Any others send theirs again, and get pieces of their own. */
+    private static byte[] tell(long[] others, StagedWrites staged, Replies replies) {
+        byte[] result = staged.batches == 1
+                ? Values.result(staged.ticket)
+                : Values.result(new long[] {staged.ticket, staged.batches, staged.batch});
+        for (int i = 0; i + 1 < others.length; i += 2) {
+            replies.send((int) others[i], others[i + 1], result);
+        }
+        return result;
     }
 
     private void reserve(NamespaceState space, CallView call, StagedWrites staged, boolean full) {

@@ -26,6 +26,8 @@ final class WatchedStates implements GroupState.Factory {
     private static final Map<String, Moment> MOMENTS_OF_TASKS = Map.of(
             Staging.STAGE,
             Moment.WRITES_STAGED,
+            Staging.SHARE,
+            Moment.WRITES_STAGED,
             "decide",
             Moment.BATCH_DECIDED,
             Staging.APPLY,
