@@ -30,7 +30,7 @@ final class Admission {
     static final byte[] BUSY = Status.NOT_SENT.result("the node has too many calls under way");
 
     private static final byte[] NOT_SERVING = Status.NOT_SENT.result("the node is starting or stopping");
-    private static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
+    static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
 
     private final RelayNode home;
     private final long staleStampMillis;

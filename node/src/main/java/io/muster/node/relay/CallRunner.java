@@ -95,6 +95,8 @@ final class CallRunner {
         } else {
             if (!home.isServing() && call.slot >= 0) {
                 relay.sessions.tellToMoveOn(session);
+            } else if (refusal == Admission.STALE) {
+                handedBack.onStaleStamp(session);
             }
             end(call, refusal, 0, refusal.length);
         }
@@ -188,6 +190,9 @@ final class CallRunner {
         call.isRead = view.isRead();
         call.headerLength = view.operationOffset() - call.offset;
         call.mayHaveRun = view.kind() != CallHeader.GENERATED || isRetry;
+        if (!call.mayHaveRun) {
+            handedBack.onFreshStamp(session);
+        }
         call.leaseHolder = WaitLeases.holderOf(view);
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.

@@ -2,9 +2,12 @@ package io.muster.node.relay;
 
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Waiting calls of which a relay has kept only the request id, for lack of room. Their clients still have them, and a
@@ -20,12 +23,24 @@ final class HandedBack {
     private static final int RECALLED_WITHOUT_ROOM = 128;
     private static final int RECALLED_WITH_ROOM = 4096;
 
+    /** Longer than a client pauses before it sends a call again. */
+    private static final long DRAINED_AFTER_MILLIS = 1000;
+
+    private final Map<Session, Drain> draining = new HashMap<>();
     private final SequencedMap<Session, LongArrayFIFOQueue> requestIds = new LinkedHashMap<>();
     private final RelayBudget budget;
+    private final RelayNode home;
     private long nextRecallAt;
 
-    HandedBack(RelayBudget budget) {
+    /** A session whose calls are not recalled for now. */
+    private static final class Drain {
+        int staleCalls;
+        long lastHeardAt;
+    }
+
+    HandedBack(RelayBudget budget, RelayNode home) {
         this.budget = budget;
+        this.home = home;
     }
 
     boolean isEmpty() {
@@ -34,11 +49,32 @@ final class HandedBack {
 
     void add(Session session, long requestId) {
         budget.countHeldBack();
-        if (budget.hasRoomToWait(BYTES_EACH, RelayBudget.Fill.HANDED_BACK)) {
+        Drain drain = drainOf(session);
+        if (drain != null) {
+            drain.lastHeardAt = home.nowMillis();
+        }
+        if (drain != null || budget.hasRoomToWait(BYTES_EACH, RelayBudget.Fill.HANDED_BACK)) {
             budget.addWaiting(BYTES_EACH);
             requestIds.computeIfAbsent(session, _ -> new LongArrayFIFOQueue()).enqueue(requestId);
         } else {
             session.turnBack(requestId, ASK_AGAIN);
+        }
+    }
+
+    /**
+     * A new call's stamp has gone stale on its way. Behind waits that keep coming round it would do so every time, and they
+     * may be waiting for it. So they stay here, even without room, until such calls get in or the line is empty.
+     */
+    void onStaleStamp(Session session) {
+        Drain drain = draining.computeIfAbsent(session, _ -> new Drain());
+        drain.staleCalls++;
+        drain.lastHeardAt = home.nowMillis();
+    }
+
+    void onFreshStamp(Session session) {
+        Drain drain = drainOf(session);
+        if (drain != null && --drain.staleCalls == 0) {
+            draining.remove(session);
         }
     }
 
@@ -62,14 +98,28 @@ final class HandedBack {
     }
 
     void forget(Session session) {
+        draining.remove(session);
         LongArrayFIFOQueue ids = requestIds.remove(session);
         if (ids != null) {
             budget.addWaiting(-(long) ids.size() * BYTES_EACH);
         }
     }
 
+    private @Nullable Drain drainOf(Session session) {
+        Drain drain = draining.isEmpty() ? null : draining.get(session);
+        if (drain != null && home.nowMillis() - drain.lastHeardAt >= DRAINED_AFTER_MILLIS) {
+            draining.remove(session);
+            return null;
+        }
+        return drain;
+    }
+
     private void recallOne(Session session) {
         LongArrayFIFOQueue ids = Objects.requireNonNull(requestIds.remove(session));
+        if (drainOf(session) != null) {
+            requestIds.put(session, ids);
+            return;
+        }
         long requestId = ids.dequeueLong();
         if (!ids.isEmpty()) {
             requestIds.put(session, ids);

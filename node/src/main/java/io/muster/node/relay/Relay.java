@@ -64,7 +64,7 @@ public final class Relay {
         rollCall = new RollCall(homeCombiner.cohorts);
         pending = new PendingCalls(budget, random, rollCall::onRemoved);
         intake = new Intake(this, pending, budget, thread);
-        handedBack = new HandedBack(budget);
+        handedBack = new HandedBack(budget, home);
         sender = new CallSender(home, origin, groupIds, pending, budget, handedBack, counters, random);
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);

@@ -92,6 +92,11 @@ public final class Setup {
         return this;
     }
 
+    public Setup networkLatency(long nanos) {
+        networkLatency = nanos;
+        return this;
+    }
+
     public Setup zones(IntFunction<String> zoneOfMachine) {
         zones = zoneOfMachine;
         return this;
