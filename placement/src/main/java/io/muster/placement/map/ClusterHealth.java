@@ -144,16 +144,15 @@ public final class ClusterHealth {
         return wouldHelp ? null : "no stuck group would get a majority by it";
     }
 
-    /** The nodes that cannot speak for another's disk, because they are down or have lost their own. */
+    /** The nodes that cannot speak for another's disk: they are down, or have lost a replica whose word is awaited. */
     public List<Integer> absentWitnesses() {
-        return Stream.concat(
-                        map.members().stream().map(Member::id),
-                        answers.values().stream()
-                                .flatMap(List::stream)
-                                .flatMap(replica -> replica.waitingFor().stream()))
-                .distinct()
-                .filter(node -> holdsNothing(answers.getOrDefault(node, List.of())))
-                .toList();
+        Stream<Integer> empty = map.members().stream()
+                .map(Member::id)
+                .filter(node -> holdsNothing(answers.getOrDefault(node, List.of())));
+        Stream<Integer> awaitedInVain = answers.values().stream()
+                .flatMap(List::stream)
+                .flatMap(replica -> replica.waitingFor().stream().filter(node -> lacks(node, replica.group())));
+        return Stream.concat(empty, awaitedInVain).distinct().toList();
     }
 
     /** Why the node's replicas cannot be moved away now, or null if they can. */
@@ -271,6 +270,11 @@ public final class ClusterHealth {
 
     private NavigableMap<Integer, ReplicaReport> replicasOf(int group) {
         return replicasByGroup.getOrDefault(group, Collections.emptyNavigableMap());
+    }
+
+    private boolean lacks(int node, int group) {
+        ReplicaReport replica = replicasOf(group).get(node);
+        return replica == null || replica.lost();
     }
 
     private static boolean holdsNothing(List<ReplicaReport> replicas) {

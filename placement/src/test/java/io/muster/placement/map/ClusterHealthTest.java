@@ -3,6 +3,7 @@ package io.muster.placement.map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.placement.FakeCluster;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,17 @@ class ClusterHealthTest {
         });
         assertThat(health.whyNotTrustDisk(0)).isNull();
         assertThat(health.whyNotTrustDisk(2)).isEqualTo("that node does not answer");
+        assertThat(health.absentWitnesses()).containsExactly(2);
+    }
+
+    @Test
+    void aWitnessThatHasBeenRefilledOnlyInOtherGroupsIsExcused() {
+        List<ReplicaReport> partlyRefilled = new ArrayList<>(recovering(List.of(), true));
+        partlyRefilled.set(0, serving().getFirst());
+
+        ClusterHealth health =
+                ClusterHealth.of(map, Map.of(0, recovering(List.of(2), false), 1, serving(), 2, partlyRefilled));
+
         assertThat(health.absentWitnesses()).containsExactly(2);
     }
 
