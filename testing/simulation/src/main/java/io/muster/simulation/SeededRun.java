@@ -7,6 +7,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
 import io.muster.simulation.fault.Recreation;
 import io.muster.simulation.fault.StatusAdvice;
@@ -36,6 +37,9 @@ public final class SeededRun {
     private static final long REFUSAL_WATCHED_FOR = 8 * SECOND;
     private static final long STALL = 15 * SECOND;
     private static final long AUDIT_INTERVAL = 500 * MILLISECOND;
+
+    /** Several times the most that a sound run has been seen to take. A run that does not end would fill the heap. */
+    private static final long MOST_EVENTS = 20_000_000;
 
     private final World world;
     private final Dice dice;
@@ -67,22 +71,28 @@ public final class SeededRun {
     }
 
     public static Outcome run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, List.of(), trace);
+    }
+
+    /** The favoured faults strike as often as all the others together. */
+    public static Outcome run(long seed, List<Fault> favoured, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
+        world.limitEvents(MOST_EVENTS);
         Throwable violation = null;
         try {
-            new SeededRun(world, seed).play();
+            new SeededRun(world, seed).play(favoured);
         } catch (RuntimeException | AssertionError | VirtualMachineError e) {
             violation = e;
         }
         return new Outcome(seed, world.traceHash(), world.now(), world.tally(), violation);
     }
 
-    private void play() {
+    private void play(List<Fault> favoured) {
         long turmoil = dice.nextLong(3 * SECOND, 10 * SECOND);
         startWork(turmoil);
         auditRegularly();
         world.runFor(dice.nextLong(500 * MILLISECOND));
-        Nemesis nemesis = new Nemesis(cluster);
+        Nemesis nemesis = new Nemesis(cluster, favoured);
         world.runFor(turmoil);
         world.note("nemesis", "stops");
         nemesis.stop();
@@ -100,18 +110,13 @@ public final class SeededRun {
                     "a recovery from two lost disks, or sound advice to salvage",
                     () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
         }
-        if (nemesis.areTwoDisksHarmed()) {
+        if (nemesis.areTwoDisksHarmed() || !finishWork(advice)) {
             world.count("cluster", "salvaged after two lost disks");
             cluster.history().check();
             cluster.compareReplicas();
             advice.salvage();
             return;
         }
-        await("the operator's calls", cluster.operator()::isIdle);
-        workloads.forEach(Workload::finish);
-        await("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished));
-        cluster.history().check();
-        await("a healthy cluster", () -> cluster.health().isHealthy());
         await(
                 "one process for each node",
                 () -> cluster.members().stream().map(Machine::id).distinct().count()
@@ -127,6 +132,24 @@ public final class SeededRun {
             }
             new Recreation(cluster).play();
         }
+    }
+
+    /** Returns false if a second harmed disk has come to light meanwhile, and only a salvage is left. */
+    private boolean finishWork(StatusAdvice advice) {
+        if (!awaitUnlessLost("the operator's calls", cluster.operator()::isIdle, advice)) {
+            return false;
+        }
+        workloads.forEach(Workload::finish);
+        if (!awaitUnlessLost("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished), advice)) {
+            return false;
+        }
+        cluster.history().check();
+        return awaitUnlessLost("a healthy cluster", () -> cluster.health().isHealthy(), advice);
+    }
+
+    private boolean awaitUnlessLost(String what, BooleanSupplier goal, StatusAdvice advice) {
+        await(what, () -> goal.getAsBoolean() || advice.isToSalvage());
+        return goal.getAsBoolean();
     }
 
     /** Whether all that is left to do is for a replica to fetch the group's state, which takes room. */

@@ -1,35 +1,59 @@
 package io.muster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.node.status.PathEvent;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.fault.Fault;
+import io.muster.simulation.kernel.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
-    private static final int SEEDS_AT_A_TIME = 150;
-    private static final int MOST_SEEDS = 900;
+    private static final int SEEDS_AT_A_TIME = 24;
+    private static final int FEWEST_SEEDS = 72;
+    private static final int MOST_SEEDS = 288;
 
-    /** Any change reshuffles the runs, so it goes on until the rarest paths have been taken too. */
+    /** For the paths that fewer than one seed in twenty takes by itself. */
+    private static final Map<String, List<Fault>> FAULTS_THAT_LEAD_TO = Map.of(
+            "salvaged after two lost disks", List.of(Fault.TWO_HARMED_DISKS),
+            "folder of a cleanly stopped node started twice", List.of(Fault.CLEAN_RESTART_BESIDE_A_DEAD_NODE),
+            "drained node came back on a blank disk", List.of(Fault.JOIN, Fault.DRAIN, Fault.RETURN_OF_A_DRAINED_NODE));
+
+    /** Any change reshuffles the runs, so it goes on, aiming at the paths that are left, until all have been taken. */
     @Test
     void theFirstSeedsKeepEveryPromiseAndTakeTheRarePaths() {
         Set<String> untaken = rarePaths();
-        for (int first = 1; first <= MOST_SEEDS && !untaken.isEmpty(); first += SEEDS_AT_A_TIME) {
-            Campaign campaign =
-                    Campaign.run(first, SEEDS_AT_A_TIME, Runtime.getRuntime().availableProcessors(), _ -> {});
+        for (int done = 0; done < FEWEST_SEEDS || (done < MOST_SEEDS && !untaken.isEmpty()); done += SEEDS_AT_A_TIME) {
+            List<Fault> favoured = done == 0 ? List.of() : faultsThatLeadTo(untaken);
+            List<SeededRun.Outcome> outcomes = LongStream.rangeClosed(done + 1, done + SEEDS_AT_A_TIME)
+                    .parallel()
+                    .mapToObj(seed -> SeededRun.run(seed, favoured, null))
+                    .toList();
 
-            assertThat(campaign.violations()).isEmpty();
-            untaken.removeAll(campaign.tally().counts().keySet());
+            for (SeededRun.Outcome outcome : outcomes) {
+                assertThat(outcome.violation())
+                        .as("seed %d, favouring %s", outcome.seed(), favoured)
+                        .isNull();
+                untaken.removeAll(outcome.tally().counts().keySet());
+            }
         }
         assertThat(untaken).isEmpty();
+    }
+
+    private static List<Fault> faultsThatLeadTo(Set<String> paths) {
+        return paths.stream()
+                .flatMap(path -> FAULTS_THAT_LEAD_TO.getOrDefault(path, List.of()).stream())
+                .toList();
     }
 
     private static Set<String> rarePaths() {
@@ -91,6 +115,17 @@ class SeedsTest {
             })
     void aSeedThatOnceFailedPasses(long seed) {
         assertThat(SeededRun.run(seed, null).violation()).isNull();
+    }
+
+    @Test
+    void aRunThatDoesNotEndFails() {
+        World world = new World(1, null);
+        world.limitEvents(1000);
+        Runnable[] breed = new Runnable[1];
+        breed[0] = () -> List.of(1, 2).forEach(delay -> world.after(delay, breed[0]));
+        breed[0].run();
+
+        assertThatThrownBy(() -> world.runFor(Long.MAX_VALUE)).hasMessageContaining("does not end");
     }
 
     @Test

@@ -268,13 +268,9 @@ public final class Cluster {
         return setup.states(new CodeThread(Runnable::run, Runnable::run));
     }
 
-    /** Two of the running members, which keep dialing a founder that has been prepared again. */
-    List<Machine> callers() {
-        return members().stream()
-                .filter(machine -> machine.running() != null && !earlierClusterIds.contains(machine.clusterId()))
-                .filter(machine -> !newestMap.hasRemoved(machine.id()))
-                .limit(2)
-                .toList();
+    /** Whether it is neither removed nor left over from a cluster that has been created again. */
+    boolean isInTodaysCluster(Machine machine) {
+        return !earlierClusterIds.contains(machine.clusterId()) && !newestMap.hasRemoved(machine.id());
     }
 
     ClusterMap foundingMap() {

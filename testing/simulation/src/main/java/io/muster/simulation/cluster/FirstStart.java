@@ -24,6 +24,7 @@ final class FirstStart {
     private final Machine machine;
     private final SimulatedProcess life;
     private final Store store;
+    private final Set<String> callers = new TreeSet<>();
     private byte @Nullable [] statement;
     private long rounds;
 
@@ -37,6 +38,12 @@ final class FirstStart {
     /** What it tells a founder that asks. */
     byte @Nullable [] statement() {
         return statement;
+    }
+
+    void onDialed(Machine caller) {
+        if (cluster.isInTodaysCluster(caller)) {
+            callers.add(caller.address());
+        }
     }
 
     void init() {
@@ -67,9 +74,9 @@ final class FirstStart {
     private void ask(Founder founder) {
         Map<String, List<byte[]>> statements = new TreeMap<>();
         Set<String> addresses = new TreeSet<>(founder.whomToAsk());
-        cluster.callers().forEach(caller -> addresses.add(caller.address()));
+        addresses.addAll(callers);
         if (addresses.isEmpty() && cluster.newestMap().members().size() > 1) {
-            // A sole founder that nobody dials would create a new cluster, as the manual says.
+            // A sole founder that nobody dials would create a new cluster, as the manual says. So somebody has to.
             life.after(50 * ROUND_GAP, () -> ask(founder));
             return;
         }

@@ -115,6 +115,13 @@ public final class Machine {
         return firstStart != null;
     }
 
+    /** While no node runs here. */
+    void onDialed(Machine caller) {
+        if (firstStart != null) {
+            firstStart.onDialed(caller);
+        }
+    }
+
     boolean hasPower() {
         return hasPower;
     }

@@ -152,6 +152,7 @@ public final class SimulatedNetwork {
         if (receiver != null && packet.from.clusterId().equals(packet.to.clusterId())) {
             receiver.receive(packet.from, packet.bytes);
         } else if (packet.bytes != null && packet.to.hasPower()) {
+            packet.to.onDialed(packet.from);
             tellClosed(packet.to, packet.from);
         }
     }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,17 +119,22 @@ final class DiskLosses {
         });
     }
 
-    /** A peer that accepted a stray copy may meet the true folder long after, and that is then refilled in its turn. */
+    /**
+     * A peer that accepted a stray copy may meet the true folder long after, and that is then refilled in its turn. If
+     * another disk is harmed by then, they are two: the stray may have acknowledged calls together with that one.
+     */
     private void noticeStartOver() {
-        for (Machine machine : harmed.isEmpty() ? cluster.members() : List.<Machine>of()) {
-            if (cluster.machinesOf(machine.id()).size() > 1
+        for (Machine machine : cluster.members()) {
+            if (!harmed.contains(machine.id())
+                    && cluster.machinesOf(machine.id()).size() > 1
                     && machine.replicas().stream()
                             .anyMatch(replica ->
                                     replica.lost() && replica.voters().contains(machine.id()))) {
                 cluster.world().count(machine, "true folder refused for a stray copy's sake");
-                harmed = List.of(machine.id());
-                watchRecovery();
-                return;
+                if (harmed.isEmpty()) {
+                    watchRecovery();
+                }
+                harmed = Stream.concat(harmed.stream(), Stream.of(machine.id())).toList();
             }
         }
     }

@@ -33,6 +33,11 @@ public final class Nemesis {
 
     /** It starts at once. */
     public Nemesis(Cluster cluster) {
+        this(cluster, List.of());
+    }
+
+    /** The favoured faults strike as often as all the others together. */
+    public Nemesis(Cluster cluster, List<Fault> favoured) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.newDice();
@@ -48,6 +53,8 @@ public final class Nemesis {
                 }
             }
         }
+        int copies = Math.ceilDiv(lots.size(), Math.max(1, favoured.size()));
+        favoured.forEach(fault -> lots.addAll(Collections.nCopies(copies, fault)));
         world.note("nemesis", lots.stream().distinct().toList());
         cluster.onMoment(this::spring);
         scheduleNext();

@@ -6,6 +6,7 @@ import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterHealth.StuckGroup;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.kernel.Violation;
 import io.muster.storage.disk.Disk;
 import java.io.IOException;
@@ -26,6 +27,9 @@ public final class StatusAdvice {
 
     /** Whether some group is stuck, each of those is on both harmed disks, and a truthful operator is left with salvage. */
     public boolean isToSalvage() {
+        if (!nemesis.areTwoDisksHarmed()) {
+            return false;
+        }
         ClusterHealth health = cluster.health();
         List<StuckGroup> stuck = health.stuckGroups().stream()
                 .filter(group -> !group.advice().endsWith("see to that group first."))
@@ -34,7 +38,8 @@ public final class StatusAdvice {
         return !stuck.isEmpty()
                 && stuck.stream()
                         .allMatch(group -> (group.advice().contains("muster salvage") || isToRestore(group))
-                                && (harmed.containsAll(group.disksToTrust()) || mayHaveThreeCommitted(health, group))
+                                && group.disksToTrust().stream()
+                                        .allMatch(node -> harmed.contains(node) || isOutvoted(node, group, harmed))
                                 && harmed.stream()
                                         .allMatch(node -> group.waitingFor().contains(node)
                                                 || health.votersOf(group.group())
@@ -62,8 +67,17 @@ public final class StatusAdvice {
     }
 
     /** If a fourth voter's promotion was not committed, the two disks were a majority, and vouching for it cannot help. */
-    private static boolean mayHaveThreeCommitted(ClusterHealth health, StuckGroup group) {
-        return health.votersOf(group.group()).size() == 4;
+    private boolean isOutvoted(int node, StuckGroup group, List<Integer> harmed) {
+        RunningNode running = cluster.machineOf(node).running();
+        return running != null
+                && running.node().replicas().stream()
+                        .filter(held -> held.id == group.group())
+                        .map(held -> held.replica
+                                .log()
+                                .membershipAt(held.commitIndex())
+                                .voters())
+                        .anyMatch(voters ->
+                                2 * voters.stream().filter(harmed::contains).count() > voters.size());
     }
 
     /** A child's only copies may have been on the two disks, if its third voter missed the split. */

@@ -24,6 +24,7 @@ public final class World {
     private long now;
     private long scheduled;
     private int eventsThisInstant;
+    private long mostEvents = Long.MAX_VALUE;
 
     private record Event(long time, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -36,6 +37,11 @@ public final class World {
     public World(long seed, @Nullable Consumer<String> trace) {
         this.dice = new Dice(seed);
         this.trace = trace;
+    }
+
+    /** The run fails once it has scheduled so many. */
+    public void limitEvents(long most) {
+        mostEvents = most;
     }
 
     public long now() {
@@ -91,6 +97,9 @@ public final class World {
         eventsThisInstant = event.time == now ? eventsThisInstant + 1 : 0;
         if (eventsThisInstant > MAX_EVENTS_PER_INSTANT) {
             throw new Violation("time has stopped: something keeps asking to run again at once");
+        }
+        if (scheduled > mostEvents) {
+            throw new Violation("the run does not end: it has scheduled over " + mostEvents + " events");
         }
         now = event.time;
         event.action.run();
