@@ -1,5 +1,4 @@
 package io.muster.replication;
-import java.util.function.Consumer;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -16,6 +15,7 @@ import io.muster.replication.RaftMessage.Vote;
 import io.muster.replication.RaftMessage.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A message as bytes: its term, its kind, then its fields in order. */
 public final class MessageCodec {
@@ -137,7 +137,8 @@ public final class MessageCodec {
     private static void writeEntries(ByteWriter out, List<Entry> entries, Consumer<byte[]> writeBlob) {
         out.varint(entries.size());
         for (Entry entry : entries) {
-            out.varint(entry.term()); writeBlob.accept(entry.bytes());
+            out.varint(entry.term());
+            writeBlob.accept(entry.bytes());
         }
     }
 

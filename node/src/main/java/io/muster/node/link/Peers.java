@@ -22,9 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers the messages of a turn into one packet for each peer and lane, and notes when each peer was last heard. */
 public final class Peers {
     private static final int PACKET_BYTES = 512 << 10;
- private static final int ATTACHED_BYTES = 8 << 10;
-
-    
+    private static final int ATTACHED_BYTES = 8 << 10;
 
     /** TCP backs off for many seconds on a link that was cut, so a silent peer gets fresh ones. */
     private static final long REOPEN_AFTER_MILLIS = 1500;
@@ -156,8 +154,9 @@ public final class Peers {
         if (bytes.remaining() < ATTACHED_BYTES || outbox.lane != Lane.BULK || outbox.node == self) {
             outbox.packet.raw(bytes.array(), bytes.position(), bytes.remaining());
         } else {
-            outbox.attachments.add(new Attachment(new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), outbox.packet.size()));
- outbox.attachedBytes += bytes.remaining();
+            outbox.attachments.add(new Attachment(
+                    new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), outbox.packet.size()));
+            outbox.attachedBytes += bytes.remaining();
         }
     }
 

@@ -27,7 +27,8 @@ final class Writes {
      * A relay that has fallen behind must not spend its turns on reading and scanning, or it would never catch up. Replies that
      * share a result all go at once: they begin a round, and the worker who is answered last still has the whole round to go.
      */
-    void beginTurn(int pendingCalls, int sharedReplies) { left = sharedReplies + Math.max(WRITES_PER_TURN, Math.max(callsRead, pendingCalls / MOST_TURNS_TO_ANSWER));
+    void beginTurn(int pendingCalls, int sharedReplies) {
+        left = sharedReplies + Math.max(WRITES_PER_TURN, Math.max(callsRead, pendingCalls / MOST_TURNS_TO_ANSWER));
         callsRead = 0;
     }
 

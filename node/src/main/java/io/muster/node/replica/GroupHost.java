@@ -1,5 +1,4 @@
 package io.muster.node.replica;
-import io.muster.protocol.ByteReader;
 
 import io.muster.node.entry.AppendLanes;
 import io.muster.node.env.Lane;
@@ -8,6 +7,7 @@ import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;

@@ -1,10 +1,10 @@
 package io.muster.state.core;
-import java.util.zip.CRC32C;
-import java.util.zip.CRC32;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 
 /** The hashes behind table keys, fingerprints and digests. Changing one changes the snapshot format. */
 public final class Hashes {
