@@ -112,5 +112,5 @@ progress after the faults stopped, and all six replay. None is fixed.
 | Seeds | What the trace shows |
 |---|---|
 | 50010885, 50061496, 50067417 | Two of a group's three replicas are recovering, so it refuses to serve. We have not shown why the simulated operator does not get it out. |
-| 50026364, 50031371 | Merges of 196 KB meet a queue of 8 KB, and are put off again and again while the log keeps moving. We suspect starvation: a primary admits whoever asks when it has room, and the oldest call pauses longest. Admitting by age is the next idea. |
+| 50026364, 50031371 | Fixed. We suspected starvation, wrongly. A merge of 196 KB had run, but its copies were combined, and a combined call was never looked up. Each copy took 4 s to log, its relay handed the chain back after 2 s, and so the next copy came. `RetryLookup` now answers such totals from their records. |
 | 50042523 | A crowd's parties stay parked on a healthy cluster. The cause is unknown. |

@@ -19,12 +19,10 @@ import io.muster.state.api.GroupState;
 import io.muster.state.apply.WaitLeases;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
-import io.muster.state.records.Envelope;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A group's front door for one term: gathers calls into log entries, and holds reads until they are confirmed. */
 final class Primary {
@@ -54,8 +52,7 @@ final class Primary {
     private final ReplicaServices services;
     private final GroupReplica group;
     private final Envelopes envelopes = new Envelopes();
-    private final Envelopes probed = new Envelopes();
-    private final Envelope retry = new Envelope();
+    private final RetryLookup lookup;
     private final EntryBatch gathered = new EntryBatch();
     private final BulkCalls bulk = new BulkCalls();
 
@@ -84,6 +81,7 @@ final class Primary {
         this.services = services;
         this.group = group;
         this.leader = leader;
+        lookup = new RetryLookup(services.replies());
         totals = new PrimaryCombiner(services.clock()::nanos);
         offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         lastProposalAt = services.clock().now();
@@ -104,6 +102,11 @@ final class Primary {
 
     /** The bytes of reads are kept, and must not change. */
     void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
+        if (kind == Envelopes.Kind.COMBINED
+                && !group.isBusy()
+                && lookup.answersTotals(group.state(), bytes, offset, length)) {
+            return;
+        }
         boolean busy = isOverloaded(length);
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
@@ -208,29 +211,18 @@ final class Primary {
         Envelopes run = envelopes.wrap(bytes, offset, length);
         Replies replies = services.replies();
         while (run.next()) {
-            CombinedView combined = run.isCombined() ? CombinedView.read(run.body()) : null;
-            if (looksUp && answersRetry(run, combined)) {
+            if (looksUp && lookup.answers(group.state(), run)) {
                 continue;
             }
             if (!busy) {
                 held.add(run.array(), run.start(), run.end() - run.start());
-            } else if (combined == null) {
+            } else if (!run.isCombined()) {
                 replies.send(run.origin(), run.tag(), BUSY);
             } else {
-                combined.forEachSender((origin, tag) -> replies.send(origin, tag, BUSY));
+                CombinedView.read(run.body()).forEachSender((origin, tag) -> replies.send(origin, tag, BUSY));
             }
         }
         envelopes.release();
-        probed.release();
-        retry.call().release();
-    }
-
-    private boolean answersRetry(Envelopes run, @Nullable CombinedView combined) {
-        if (combined != null
-                && !(combined.isProbe() && probed.wrap(combined.members()).next())) {
-            return false;
-        }
-        return group.state().answerRetry((combined == null ? run : probed).parseInto(retry), services.replies());
     }
 
     /** The calls that have been taken and not yet applied. */

@@ -113,6 +113,20 @@ class CombiningStoriesTest extends CombiningStory {
     }
 
     @Test
+    void combinedCopiesOfCallsThatHaveRunNeedNoLog() {
+        List<SimulatedClient> workers = workers(EACH, this::clientOf, d);
+        network.drop(oneWay(a, d));
+        List<Answer> merges = callAll(workers, MERGE);
+        world.runFor(50 * MILLISECOND);
+        long logged = a.replicas().getFirst().appliedIndex();
+        d.crash();
+
+        assertAllSucceed(merges);
+        assertThat(a.replicas().getFirst().appliedIndex()).isEqualTo(logged);
+        assertReturns(send(TOTAL), times(EACH));
+    }
+
+    @Test
     void aWorkerThatIsRunAgainSendsTheOthersBackOnceAndThenTravelsAlone() {
         SimulatedClient firstRun = named("worker-0");
         assertAllSucceed(List.of(merge(firstRun, 0, 0), merge(firstRun, 0, 1)));
