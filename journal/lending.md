@@ -16,7 +16,7 @@ another sum than it asked for, or two copies of one call that differ. Three answ
 
 A block goes through a buffer of the thread's, since Java 17 has no checksum over a `double[]`. The checksums take 2.6% of
 the generator's CPU in an allreduce of 32 KiB, and 0.5% in a round of 4 KiB. Calls with under 2 KiB of arrays are still
-copied; that limit is an estimate. A change escapes with a chance of 1 in 2^32.
+copied; that limit is an estimate. A change escaped with a chance of 1 in 2^32, so a CRC-32 was added beside it, which makes that 2^64.
 
 A mismatch found in mid-frame closes the connection, which is the only way to take a frame back. The call fails, and the
 others are sent again. A call can also outlive its request: a wait that was given up is still resent, and a named call is

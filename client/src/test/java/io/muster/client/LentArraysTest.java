@@ -67,6 +67,17 @@ class LentArraysTest {
         assertThat(failureOf(merge)).hasMessageContaining("changed while it was lent");
     }
 
+    @Test
+    void aChangeThatKeepsTheCrc32cIsFoundToo() {
+        long castagnoliPolynomial = 0x105EC76F1L;
+        var merge = muster.map("m").mergeAsync("k", lent);
+        muster.counter("next").getAsync();
+        lent[7] = Double.longBitsToDouble(Double.doubleToLongBits(lent[7]) ^ castagnoliPolynomial);
+
+        assertThat(cluster.next().call().view().name()).hasToString("next");
+        assertThat(failureOf(merge)).hasMessageContaining("changed while it was lent");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aTaskSendsWhatEachWriteWasGivenOrNothing(boolean reusesTheArray) {

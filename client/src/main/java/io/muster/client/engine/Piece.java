@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Elements;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Piece {
     private Elements elements;
 
     /** Null if the bytes are the client's own. */
-    private int @Nullable [] checksums;
+    private long @Nullable [] checksums;
 
     private boolean changed;
 
@@ -36,7 +37,7 @@ final class Piece {
 
     static Piece borrowing(Elements elements) {
         Piece piece = new Piece(elements);
-        int[] checksums = new int[(piece.length + BLOCK_BYTES - 1) / BLOCK_BYTES];
+        long[] checksums = new long[(piece.length + BLOCK_BYTES - 1) / BLOCK_BYTES];
         for (int block = 0; block < checksums.length; block++) {
             checksums[block] = checksum(piece.encode(block));
         }
@@ -51,7 +52,7 @@ final class Piece {
 
     /** Copies as much as fits, from that byte on. */
     synchronized void copyTo(ByteBuffer target, int from) {
-        int[] expected = checksums;
+        long[] expected = checksums;
         if (expected == null) {
             target.put((byte[]) elements.array(), from, Math.min(length - from, target.remaining()));
             return;
@@ -92,9 +93,12 @@ final class Piece {
         return out;
     }
 
-    private static int checksum(ByteWriter block) {
-        CRC32C crc = new CRC32C();
-        crc.update(block.array(), 0, block.size());
-        return (int) crc.getValue();
+    /** The two polynomials share no factor, so together they are a check of 64 bits. Processors compute both. */
+    private static long checksum(ByteWriter block) {
+        CRC32C high = new CRC32C();
+        high.update(block.array(), 0, block.size());
+        CRC32 low = new CRC32();
+        low.update(block.array(), 0, block.size());
+        return high.getValue() << 32 | low.getValue();
     }
 }
