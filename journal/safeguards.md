@@ -5,8 +5,8 @@ Each of these was found by a trial from the manual. None was decided by a measur
 | Fault | Chosen | Rejected |
 |---|---|---|
 | The nightly `backup` of an empty, refounded cluster replaced the only backup. | Refuse a file whose label names another cluster. | Renaming the old file: `restore nightly.backup` would then load the empty one. |
-| Copying `DIR/node` after a renewal revived a withdrawn token. | The command names the two files to copy, and the manual changes tokens in `DIR/node`. | Nodes that remember withdrawn tokens: a file caught half written would withdraw good ones for ever. A stale tokens file that is copied anyway still revives. |
-| Half of a line was a valid token, if the writer paused for a second. | In a file that was written in place, a new last line with no line break is refused unless it has 64 characters. | Demanding the line break of every file. The test of pods failed: a mounted Secret has none, so the withdrawn token lived on. |
+| Copying `DIR/node` after a renewal revived a withdrawn token. | The command names the two files to copy, and the manual changes tokens in `DIR/node`. A node refuses a file with a token that has been gone for a minute, and keeps their digests in its data folder. | Remembering at once: a file caught half written would withdraw good tokens. Remembering only in memory: the next restart would take the stale file. Counting a change between two starts: one start with the wrong folder would withdraw everything. |
+| Half of a line was a valid token, if the writer paused for a second. | A new last line with no line break is refused unless it has 64 characters, or a link was turned to the file. Comparing inodes, as at first, missed a new file. | Demanding the line break of every file. The test of pods failed: a mounted Secret has none, so the withdrawn token lived on. |
 | A wait whose token was withdrawn retried for ever. | Fail the calls once two nodes have refused the client for 15 s. The client goes on trying. | Failing at the first refusal, which would turn one misconfigured node, or a rotation in progress, into failed workers. |
 | A blank node was ready, as it had no replica to call itself recovering. | Ready means holding every settled group that the map gives it. | Waiting for moves too, which would take a growing cluster's new nodes out of the Service. |
 | `salvage` vouched for a folder that another had seen grow old. | Compare each folder with the others' watermarks. An old one gives data, but is no witness. | Refusing it: it may hold the only copy of a group. |

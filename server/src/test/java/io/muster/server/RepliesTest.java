@@ -82,7 +82,7 @@ class RepliesTest {
         credentials.create(List.of(), CredentialsFolder.USUAL_LIFE);
         Tls trust = Tls.trusting(Files.readString(credentials.worker().resolve(Credentials.AUTHORITY_FILE)), "ca.pem");
         String token = Files.readString(credentials.worker().resolve(Credentials.TOKEN_FILE));
-        try (Endpoint node = node(Transport.best(), TlsSecurity.read(credentials.node()));
+        try (Endpoint node = node(Transport.best(), TlsSecurity.read(credentials.node(), credentials.root()));
                 Socket socket = trust.context().getSocketFactory().createSocket()) {
             fallBehindAndCatchUp(node, socket, token.strip());
         }

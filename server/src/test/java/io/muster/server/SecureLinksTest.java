@@ -165,7 +165,7 @@ class SecureLinksTest {
         assertThatThrownBy(() -> read(ours)).hasMessageContaining("node.key is not the key of node.pem");
         takeTheirs("node.pem");
         assertThatThrownBy(() -> read(ours)).hasMessageContaining("ca.pem does not vouch for node.pem");
-        assertThatThrownBy(() -> TlsSecurity.read(ours.worker())).hasMessageContaining("node.key");
+        assertThatThrownBy(() -> TlsSecurity.read(ours.worker(), ours.root())).hasMessageContaining("node.key");
     }
 
     private void takeTheirs(String file) throws IOException {
@@ -180,7 +180,7 @@ class SecureLinksTest {
     }
 
     private static Security read(CredentialsFolder folder) {
-        return TlsSecurity.read(folder.node());
+        return TlsSecurity.read(folder.node(), folder.root());
     }
 
     private static Endpoint node(int id, Security security) {

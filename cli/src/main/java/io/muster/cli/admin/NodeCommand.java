@@ -185,7 +185,7 @@ public final class NodeCommand implements Runnable {
                 "a port must be from 1 to " + Address.MAX_PORT);
         NodeLocation location =
                 new NodeLocation(Objects.requireNonNullElse(advertise, listen), respPort, httpPort, zone, machine);
-        Security security = credentials == null ? Security.NONE : TlsSecurity.read(credentials);
+        Security security = credentials == null ? Security.NONE : TlsSecurity.read(credentials, data);
         return new ServerSettings(
                 data, listen, location, join, founding(), clusterId, repairAfter, electionTimeout, security, threads());
     }

@@ -43,8 +43,7 @@ public record CredentialsFolder(Path root) {
         try {
             return Files.exists(tokens)
                     ? Optional.of(Credentials.of(
-                            folder.resolve(AUTHORITY_FILE),
-                            Tokens.read(tokens, null).first()))
+                            folder.resolve(AUTHORITY_FILE), Tokens.read(tokens).first()))
                     : Optional.empty();
         } catch (IOException | GeneralSecurityException e) {
             throw new IllegalArgumentException("cannot read an operator's token from " + folder + ": " + e, e);

@@ -18,6 +18,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -46,9 +47,9 @@ public final class TlsSecurity implements Security {
     private volatile Credentials own;
     private @Nullable String loggedExpiry;
 
-    TlsSecurity(Path folder) throws IOException, GeneralSecurityException {
+    TlsSecurity(Path folder, WithdrawnTokens withdrawn) throws IOException, GeneralSecurityException {
         contexts = new Reloaded<>("certificate", TlsContexts.filesIn(folder), _ -> TlsContexts.read(folder));
-        tokens = new Reloaded<>("tokens", TokenFiles.in(folder), inUse -> TokenFiles.read(folder, inUse));
+        tokens = new Reloaded<>("tokens", TokenFiles.in(folder), inUse -> TokenFiles.read(folder, inUse, withdrawn));
         own = Credentials.ofPem(
                 contexts.get().authority(), tokens.get().operators().first());
     }
@@ -57,9 +58,9 @@ public final class TlsSecurity implements Security {
      * Reads the {@code node} folder that {@link CredentialsFolder} made, or throws {@link StartFailure}. From then on it
      * follows the folder's changes.
      */
-    public static Security read(Path folder) {
+    public static Security read(Path folder, Path dataFolder) {
         try {
-            TlsSecurity security = new TlsSecurity(folder);
+            TlsSecurity security = new TlsSecurity(folder, new WithdrawnTokens(dataFolder, InstantSource.system()));
             var _ = POLLER.scheduleWithFixedDelay(security::poll, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
             return security;
         } catch (GeneralSecurityException e) {

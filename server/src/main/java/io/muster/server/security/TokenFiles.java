@@ -14,12 +14,17 @@ record TokenFiles(Tokens workers, Tokens operators) {
         return List.of(folder.resolve(Tokens.WORKERS_FILE), folder.resolve(Tokens.OPERATORS_FILE));
     }
 
-    static TokenFiles read(Path folder, @Nullable TokenFiles inUse) throws IOException, GeneralSecurityException {
+    static TokenFiles read(Path folder, @Nullable TokenFiles inUse, WithdrawnTokens withdrawn)
+            throws IOException, GeneralSecurityException {
         Tokens workers = Tokens.read(folder.resolve(Tokens.WORKERS_FILE), inUse == null ? null : inUse.workers);
         Tokens operators = Tokens.read(folder.resolve(Tokens.OPERATORS_FILE), inUse == null ? null : inUse.operators);
         if (workers.overlap(operators)) {
             throw new GeneralSecurityException("a worker's token is also an operator's");
         }
+        withdrawn.requireNoneIn(Tokens.WORKERS_FILE, workers.all());
+        withdrawn.requireNoneIn(Tokens.OPERATORS_FILE, operators.all());
+        withdrawn.onChange(Tokens.WORKERS_FILE, inUse == null ? List.of() : inUse.workers.all(), workers.all());
+        withdrawn.onChange(Tokens.OPERATORS_FILE, inUse == null ? List.of() : inUse.operators.all(), operators.all());
         return new TokenFiles(workers, operators);
     }
 

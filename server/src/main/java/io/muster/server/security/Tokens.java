@@ -7,7 +7,6 @@ import io.muster.client.RunToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -33,18 +32,22 @@ final class Tokens {
 
     private final List<String> tokens;
 
-    /** Changes when the file is replaced whole, by a rename or a link, and not when it is written in place. */
-    private final String fileIdentity;
+    /** Changes when a link is turned to a finished file, as for a mounted secret. Any other file may still be growing. */
+    private final Path realPath;
 
-    private Tokens(List<String> tokens, String fileIdentity) {
-        this.fileIdentity = fileIdentity;
+    private Tokens(List<String> tokens, Path realPath) {
         this.tokens = tokens;
+        this.realPath = realPath;
     }
 
     static String generate() {
         byte[] bytes = new byte[RANDOM_BYTES];
         new SecureRandom().nextBytes(bytes);
         return HexFormat.of().formatHex(bytes);
+    }
+
+    static Tokens read(Path file) throws IOException, GeneralSecurityException {
+        return read(file, null);
     }
 
     /**
@@ -54,8 +57,7 @@ final class Tokens {
      */
     static Tokens read(Path file, @Nullable Tokens inUse) throws IOException, GeneralSecurityException {
         String text = Files.readString(file).replace(BYTE_ORDER_MARK, "");
-        String identity = file.toRealPath() + " "
-                + Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+        Path realPath = file.toRealPath();
         List<String> lines = text.lines().toList();
         List<String> tokens = new ArrayList<>();
         for (int i = 0; i < lines.size(); i++) {
@@ -72,7 +74,7 @@ final class Tokens {
                                 .formatted(i + 1, file.getFileName(), MIN_LENGTH, MAX_LENGTH));
             }
             boolean mayBeCut = i == lines.size() - 1 && text.endsWith(token) && token.length() < 2 * RANDOM_BYTES;
-            if (mayBeCut && inUse != null && inUse.fileIdentity.equals(identity) && !inUse.contain(token)) {
+            if (mayBeCut && inUse != null && inUse.realPath.equals(realPath) && !inUse.contain(token)) {
                 throw new GeneralSecurityException(
                         "the last line of " + file.getFileName() + " may be half written: end it with a line break");
             }
@@ -81,11 +83,15 @@ final class Tokens {
         if (tokens.isEmpty()) {
             throw new GeneralSecurityException(file.getFileName() + " must hold tokens, one on each line");
         }
-        return new Tokens(tokens, identity);
+        return new Tokens(tokens, realPath);
     }
 
     /** Its time depends on the length of the offer, and not on how much of it is right. */
     boolean contain(String offer) {
+        return isAmong(tokens, offer);
+    }
+
+    private static boolean isAmong(List<String> tokens, String offer) {
         byte[] offered = offer.getBytes(UTF_8);
         boolean found = false;
         for (String token : tokens) {
@@ -96,16 +102,15 @@ final class Tokens {
 
     /** Whether the offer is the run token that one of these tokens makes for the namespace. */
     boolean signed(String offer, Namespace run) {
-        return new Tokens(
-                        tokens.stream()
-                                .map(token -> RunToken.derive(token, run))
-                                .toList(),
-                        fileIdentity)
-                .contain(offer);
+        return isAmong(tokens.stream().map(token -> RunToken.derive(token, run)).toList(), offer);
     }
 
     boolean overlap(Tokens others) {
         return tokens.stream().anyMatch(others::contain);
+    }
+
+    List<String> all() {
+        return tokens;
     }
 
     String first() {

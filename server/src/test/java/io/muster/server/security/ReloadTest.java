@@ -1,6 +1,7 @@
 package io.muster.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.client.Namespace;
 import io.muster.client.RunToken;
@@ -31,12 +32,13 @@ class ReloadTest {
     private CredentialsFolder folder;
     private TlsSecurity security;
     private String first;
+    private Instant now = Instant.EPOCH;
 
     @BeforeEach
     void start(@TempDir Path root) throws Exception {
         folder = new CredentialsFolder(root);
         folder.create(List.of(), Duration.ofDays(2));
-        security = new TlsSecurity(folder.node());
+        security = startNode();
         first = Files.readString(folder.worker().resolve("token")).strip();
     }
 
@@ -70,8 +72,53 @@ class ReloadTest {
     }
 
     @Test
-    void aFileThatIsReplacedWholeNeedsNoLineBreak() throws IOException {
-        write("next", "the-workers-next-token");
+    void aNewFileThatIsBeingWrittenIsNotUsed() throws IOException {
+        Files.move(folder.node().resolve("worker.tokens"), folder.node().resolve("worker.tokens.old"));
+        write("worker.tokens", NEXT.substring(0, 20));
+        settle();
+        assertThat(security.roleOf(NEXT.substring(0, 20))).isNull();
+        assertThat(security.status().warnings().toString()).contains("may be half written");
+    }
+
+    @Test
+    void anOldFileThatIsCopiedBackRevivesNoTokenEvenAfterARestart() throws Exception {
+        write("worker.tokens", NEXT + "\n");
+        settle();
+        write("worker.tokens", NEXT + "\n" + Tokens.generate() + "\n");
+        settle();
+        now = now.plus(WithdrawnTokens.GRACE).plusMillis(1);
+        write("worker.tokens", first + "\n");
+        settle();
+        assertThat(security.roleOf(first)).isNull();
+        assertThat(security.roleOf(RunToken.derive(first, RUN))).isNull();
+        assertThat(security.roleOf(NEXT)).isNotNull();
+        assertThat(security.status().warnings().toString())
+                .contains("token 1 of worker.tokens was withdrawn")
+                .doesNotContain(first);
+
+        assertThatThrownBy(this::startNode).hasMessageContaining("was withdrawn");
+        assertThat(folder.root().resolve("withdrawn-tokens")).content().doesNotContain(first);
+        Files.delete(folder.root().resolve("withdrawn-tokens"));
+        assertThat(startNode().roleOf(first)).isNotNull();
+    }
+
+    @Test
+    void aFileThatIsCaughtBetweenTwoLinesWithdrawsNothingForGood() throws IOException {
+        write("worker.tokens", NEXT + "\n");
+        settle();
+        write("worker.tokens", NEXT + "\n" + first + "\n");
+        settle();
+        now = now.plus(WithdrawnTokens.GRACE).plusMillis(1);
+        write("worker.tokens", first + "\n");
+        settle();
+        assertThat(security.roleOf(first)).isNotNull();
+        assertThat(security.status().reloadFailing()).isFalse();
+    }
+
+    @Test
+    void aMountedSecretNeedsNoLineBreak() throws IOException {
+        write("secret", "the-workers-next-token");
+        Files.createSymbolicLink(folder.node().resolve("next"), Path.of("secret"));
         Files.move(
                 folder.node().resolve("next"), folder.node().resolve("worker.tokens"), StandardCopyOption.ATOMIC_MOVE);
         settle();
@@ -137,6 +184,10 @@ class ReloadTest {
         String operators = Files.readString(folder.operator().resolve("token")).strip();
         assertThat(security.roleOf(RunToken.derive(operators, RUN)).isOperator())
                 .isFalse();
+    }
+
+    private TlsSecurity startNode() throws Exception {
+        return new TlsSecurity(folder.node(), new WithdrawnTokens(folder.root(), () -> now));
     }
 
     private void write(String name, String text) throws IOException {

@@ -59,6 +59,6 @@ class TokensTest {
     }
 
     private Tokens read(String text) throws IOException, GeneralSecurityException {
-        return Tokens.read(Files.writeString(folder.resolve(Tokens.WORKERS_FILE), text), null);
+        return Tokens.read(Files.writeString(folder.resolve(Tokens.WORKERS_FILE), text));
     }
 }

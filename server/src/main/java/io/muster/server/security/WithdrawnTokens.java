@@ -1,0 +1,87 @@
+package io.muster.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The tokens that a node has seen removed, so that an old file which is copied back revives none. They are kept in the
+ * data folder, since the credentials' folder may be read-only, and is what gets copied.
+ */
+final class WithdrawnTokens {
+    /** A token may come back within this time, since a file that is caught half written lacks good ones. */
+    static final Duration GRACE = Duration.ofMinutes(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(WithdrawnTokens.class);
+
+    private final Path file;
+    private final InstantSource clock;
+    private final Map<String, Long> millisByDigest = new TreeMap<>();
+
+    WithdrawnTokens(Path dataFolder, InstantSource clock) throws IOException {
+        this.clock = clock;
+        file = dataFolder.resolve("withdrawn-tokens");
+        for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
+            if (line.matches("\\w{64} \\d{1,18}")) {
+                millisByDigest.put(line.substring(0, 64), Long.valueOf(line.substring(65)));
+            }
+        }
+    }
+
+    void onChange(String fileName, List<String> before, List<String> after) throws GeneralSecurityException {
+        boolean changed = false;
+        for (String token : before) {
+            if (!after.contains(token)) {
+                changed |= millisByDigest.putIfAbsent(keyOf(fileName, token), clock.millis()) == null;
+            }
+        }
+        for (String token : after) {
+            changed |= millisByDigest.remove(keyOf(fileName, token)) != null;
+        }
+        if (changed) {
+            save();
+        }
+    }
+
+    void requireNoneIn(String fileName, List<String> tokens) throws GeneralSecurityException {
+        for (int i = 0; i < tokens.size(); i++) {
+            Long millis = millisByDigest.get(keyOf(fileName, tokens.get(i)));
+            if (millis != null && clock.millis() - millis > GRACE.toMillis()) {
+                throw new GeneralSecurityException(("token %d of %s was withdrawn, so the file may be an old copy:"
+                                + " remove it, or to accept it delete %s and restart the node")
+                        .formatted(i + 1, fileName, file));
+            }
+        }
+    }
+
+    /** A withdrawal must take effect even on a full disk. */
+    private void save() {
+        StringBuilder text = new StringBuilder();
+        millisByDigest.forEach((digest, millis) -> text.append(digest + " " + millis + "\n"));
+        try {
+            Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            LOG.warn("The node will forget its withdrawn tokens when it restarts: {}", e.toString());
+        }
+    }
+
+    /** By file, so that an operator's token which is given to the workers stays withdrawn as an operator's. */
+    private static String keyOf(String fileName, String token) throws GeneralSecurityException {
+        return HexFormat.of()
+                .formatHex(MessageDigest.getInstance("SHA-256").digest((fileName + " " + token).getBytes(UTF_8)));
+    }
+}
