@@ -17,6 +17,7 @@
     <module>client</module>
     <module>objects</module>
     <module>state</module>
+    <module>ext</module>
     <module>types</module>
     <module>storage</module>
     <module>replication</module>

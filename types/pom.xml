@@ -10,6 +10,6 @@
   <description>Checks, loads and runs jars of users' own types, and the kit to test them.</description>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>
-    <dependency><groupId>io.muster</groupId><artifactId>muster-state</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-ext</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

@@ -20,6 +20,7 @@
   </properties>
   <dependencies>
     <dependency><groupId>io.muster</groupId><artifactId>muster-node</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.muster</groupId><artifactId>muster-ext</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>
   </dependencies>
 </project>

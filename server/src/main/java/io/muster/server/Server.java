@@ -1,5 +1,7 @@
 package io.muster.server;
 
+import io.muster.ext.Extensions;
+import io.muster.ext.deployed.CodeThread;
 import io.muster.node.Node;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
@@ -23,7 +25,6 @@ import io.muster.server.peer.PeerNetwork;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
-import io.muster.state.types.CodeThread;
 import io.muster.types.CodeProcess;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -87,8 +88,8 @@ public final class Server implements PeerNetwork.Receiver {
                 new GroupStates(
                         types,
                         GroupStates.DEFAULT_FORGET_AFTER_MILLIS,
-                        new CodeProcess()::load,
-                        new CodeThread(Fatal.worker("deployed-code"), nodeThread)));
+                        new Extensions(
+                                new CodeProcess()::load, new CodeThread(Fatal.worker("deployed-code"), nodeThread))));
         Heap.configureFootprint();
         NodeSettings nodeSettings = NodeSettings.defaults(MEMORY_BYTES)
                 .withTiming(Timing.electingAfter(settings.electionTimeout().toMillis()))

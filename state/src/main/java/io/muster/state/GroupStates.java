@@ -1,20 +1,17 @@
 package io.muster.state;
 
 import io.muster.objects.core.ObjectType;
-import io.muster.objects.core.Program;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.Objection;
+import io.muster.state.apply.Extension;
 import io.muster.state.apply.Gate;
 import io.muster.state.apply.StagedWrites;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.snapshot.SnapshotRestorer;
-import io.muster.state.types.CodeThread;
-import io.muster.state.types.Programs;
 import io.muster.state.types.TypeTable;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Makes and restores group states. Every replica of a group must use the same types and forgetting time. */
@@ -23,30 +20,21 @@ public final class GroupStates implements GroupState.Factory {
 
     private final List<ObjectType> types;
     private final long forgetAfterMillis;
-    private final Programs programs;
+    private final Extension extension;
+
+    /** Makes states that cannot replay a real node's log, as they know neither Redis's commands nor deployed types. */
+    public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
+        this(types, forgetAfterMillis, Extension.NONE);
+    }
 
     /** Makes states that keep an idle generated client for {@code forgetAfterMillis} of group and cluster time. */
-    public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
-        this(types, forgetAfterMillis, _ -> Program.failing("this node cannot load jars"));
-    }
-
-    /** Makes states that run deployed jars on the caller's thread. */
-    public GroupStates(List<ObjectType> types, long forgetAfterMillis, Function<byte[], Program> jarLoader) {
-        this(types, forgetAfterMillis, jarLoader, CodeThread.inline());
-    }
-
-    /** Makes states for one node, which also run the jars that are deployed. */
-    public GroupStates(
-            List<ObjectType> types,
-            long forgetAfterMillis,
-            Function<byte[], Program> jarLoader,
-            CodeThread codeThread) {
+    public GroupStates(List<ObjectType> types, long forgetAfterMillis, Extension extension) {
         if (forgetAfterMillis <= 0 || forgetAfterMillis > GroupClocks.MAX_MILLIS) {
             throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
         }
         this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE)).toList();
         this.forgetAfterMillis = forgetAfterMillis;
-        programs = new Programs(jarLoader, codeThread);
+        this.extension = extension;
     }
 
     @Override
@@ -54,19 +42,22 @@ public final class GroupStates implements GroupState.Factory {
         return new StateMachine(
                 start,
                 end,
-                new TypeTable(types, programs),
+                new TypeTable(types, extension::readType),
                 new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
-                new Gate());
+                new Gate(),
+                extension);
     }
 
     @Override
     public List<Objection> takeObjections() {
-        return programs.takeObjections();
+        return extension.takeObjections();
     }
 
     @Override
     public GroupState.Restorer restorer() {
         return new SnapshotRestorer(
-                new TypeTable(types, programs), new GroupNamespaces(new GroupClocks(forgetAfterMillis)));
+                new TypeTable(types, extension::readType),
+                new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
+                extension);
     }
 }

@@ -21,6 +21,7 @@ public final class Replica {
             FORGET_MILLIS);
 
     public final Inbox inbox = new Inbox();
+    private final GroupStates states;
     public GroupState state;
     public boolean full;
     private long lastTag;
@@ -30,6 +31,15 @@ public final class Replica {
     }
 
     public Replica(GroupState state) {
+        this(STATES, state);
+    }
+
+    public Replica(GroupStates states) {
+        this(states, states.empty(0, Slots.COUNT));
+    }
+
+    public Replica(GroupStates states, GroupState state) {
+        this.states = states;
         this.state = state;
     }
 
@@ -84,14 +94,14 @@ public final class Replica {
     }
 
     public Replica restored() {
-        return new Replica(restore(drain(state.freeze())));
+        return new Replica(states, restore(states, drain(state.freeze())));
     }
 
     public long digest() {
         return digestOf(state);
     }
 
-    static long digestOf(GroupState state) {
+    public static long digestOf(GroupState state) {
         GroupState.Snapshot snapshot = state.freeze();
         drain(snapshot);
         return snapshot.digest();
@@ -106,7 +116,11 @@ public final class Replica {
     }
 
     public static GroupState restore(List<byte[]> chunks) {
-        GroupState.Restorer restorer = STATES.restorer();
+        return restore(STATES, chunks);
+    }
+
+    private static GroupState restore(GroupStates states, List<byte[]> chunks) {
+        GroupState.Restorer restorer = states.restorer();
         chunks.forEach(restorer::add);
         return restorer.finish();
     }

@@ -1,7 +1,7 @@
 package io.muster.types;
 
 import io.muster.client.types.Contract;
-import io.muster.objects.core.Program;
+import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;

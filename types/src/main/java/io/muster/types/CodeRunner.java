@@ -1,6 +1,6 @@
 package io.muster.types;
 
-import io.muster.objects.core.Program;
+import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;

@@ -2,7 +2,7 @@ package io.muster.types;
 
 import io.muster.client.types.Contract;
 import io.muster.client.types.SharedType;
-import io.muster.objects.core.Program;
+import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import java.lang.reflect.Modifier;
 import java.util.List;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.DidNotHappenException;
 import io.muster.client.types.Contract;
+import io.muster.ext.Extensions;
 import io.muster.objects.BuiltInTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -153,7 +154,8 @@ public final class TypeKit<T> {
     }
 
     private static GroupStates newNode() {
-        return new GroupStates(BuiltInTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, PROCESS::load);
+        return new GroupStates(
+                BuiltInTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, new Extensions(PROCESS::load));
     }
 
     private static byte[] read(Path path) {

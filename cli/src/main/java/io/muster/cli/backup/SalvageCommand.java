@@ -1,6 +1,7 @@
 package io.muster.cli.backup;
 
 import io.muster.cli.common.CommandFailure;
+import io.muster.ext.Extensions;
 import io.muster.node.replica.SnapshotSlices;
 import io.muster.node.salvage.Salvage;
 import io.muster.node.salvage.SalvageFailure;
@@ -101,6 +102,7 @@ public final class SalvageCommand implements Callable<Integer> {
 
     /** Deployed code never runs here: the log has the outcome of each of its calls. */
     private static GroupStates states() {
-        return new GroupStates(SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS);
+        return new GroupStates(
+                SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay());
     }
 }

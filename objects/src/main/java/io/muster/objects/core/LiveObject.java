@@ -51,6 +51,14 @@ public interface LiveObject {
         return 0;
     }
 
+    /** An object that only queues its calls, even reads. A later log entry says how each ended. */
+    interface Deferring {
+        /** Whether it has neither state nor calls, and so need not be kept. */
+        boolean isBlank();
+
+        void forgetCalls();
+    }
+
     /** An object whose callers wait for each other, and must hear if one of them is turned away. */
     interface Collective {
         /** Returns whether the refusal of a call with these arguments has changed the object. */

@@ -3,11 +3,11 @@ package io.muster.server.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Namespace;
+import io.muster.ext.redis.RedisError;
+import io.muster.ext.redis.Resp;
+import io.muster.ext.redis.Scalars;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType.Effect;
-import io.muster.objects.redis.RedisError;
-import io.muster.objects.redis.Resp;
-import io.muster.objects.redis.Scalars;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;

@@ -1,6 +1,6 @@
 package io.muster.server.redis;
 
-import io.muster.objects.redis.RedisError;
+import io.muster.ext.redis.RedisError;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;

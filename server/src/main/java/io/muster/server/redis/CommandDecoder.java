@@ -2,8 +2,8 @@ package io.muster.server.redis;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.muster.objects.redis.RedisCommand;
-import io.muster.objects.redis.RedisError;
+import io.muster.ext.redis.RedisCommand;
+import io.muster.ext.redis.RedisError;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.netty.buffer.ByteBuf;

@@ -2,11 +2,11 @@ package io.muster.server.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.ext.redis.RedisCommand;
+import io.muster.ext.redis.RedisError;
+import io.muster.ext.redis.Resp;
+import io.muster.ext.redis.Scalars;
 import io.muster.node.relay.Role;
-import io.muster.objects.redis.RedisCommand;
-import io.muster.objects.redis.RedisError;
-import io.muster.objects.redis.Resp;
-import io.muster.objects.redis.Scalars;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import java.util.Arrays;

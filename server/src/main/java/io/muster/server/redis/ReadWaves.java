@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
-import io.muster.objects.redis.Peek;
-import io.muster.objects.redis.RedisScript;
+import io.muster.ext.redis.Peek;
+import io.muster.ext.redis.RedisScript;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;

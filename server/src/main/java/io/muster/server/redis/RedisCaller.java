@@ -1,10 +1,10 @@
 package io.muster.server.redis;
 
+import io.muster.ext.redis.RedisScript;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
 import io.muster.node.relay.Session;
-import io.muster.objects.redis.RedisScript;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;

@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
+import io.muster.ext.redis.RedisError;
 import io.muster.node.relay.Relay;
-import io.muster.objects.redis.RedisError;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.client.RelayHost;
 import io.muster.server.net.EventThread;

@@ -1,9 +1,9 @@
 package io.muster.server.redis;
 
-import io.muster.objects.redis.RedisError;
-import io.muster.objects.redis.RedisScript;
-import io.muster.objects.redis.Resp;
-import io.muster.objects.redis.Scalars;
+import io.muster.ext.redis.RedisError;
+import io.muster.ext.redis.RedisScript;
+import io.muster.ext.redis.Resp;
+import io.muster.ext.redis.Scalars;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;

@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
-import io.muster.objects.redis.RedisError;
-import io.muster.objects.redis.RedisScript;
+import io.muster.ext.redis.RedisError;
+import io.muster.ext.redis.RedisScript;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

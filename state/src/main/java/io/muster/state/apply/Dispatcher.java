@@ -13,70 +13,83 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.apply.RoomAccount.Purpose;
 import io.muster.state.core.Replies;
+import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
-import io.muster.state.table.CopyOnWrite;
+import io.muster.state.types.StoredType;
 import io.muster.state.types.TypeTable;
-import io.muster.state.types.UserObject;
-import io.muster.state.types.UserType;
 import org.jspecify.annotations.Nullable;
 
-/** Takes a call to its object, making or deleting that if need be. How the call ended is left in the host. */
-final class Dispatcher {
+/**
+ * Takes a call to its object, making or deleting that if need be, or else to the hook that claims it. How the call ended
+ * is left in the host. What is public here is all that an {@link Extension} is given of its group.
+ */
+public final class Dispatcher {
     private static final int NEW_OBJECT_BYTES = 200;
 
-    private final TypeTable types;
-    private final CopyOnWrite snapshots;
-    private final ObjectHost host;
+    public final TypeTable types;
+    public final GroupNamespaces namespaces;
+    public final ObjectHost host;
+    final CallHook hook;
     private final HotSampler sampler;
-    private final UserCalls userCalls;
 
-    Dispatcher(TypeTable types, CopyOnWrite snapshots, ObjectHost host, HotSampler sampler, UserCalls userCalls) {
-        this.userCalls = userCalls;
+    Dispatcher(TypeTable types, GroupNamespaces namespaces, ObjectHost host, HotSampler sampler, Extension extension) {
         this.types = types;
-        this.snapshots = snapshots;
+        this.namespaces = namespaces;
         this.host = host;
         this.sampler = sampler;
+        hook = extension.hookInto(this);
     }
 
-    /** Runs a call that has skipped the log. One of a deployed type is returned instead, to be run elsewhere. */
-    UserCalls.@Nullable Read read(@Nullable NamespaceState space, CallView call, long key) {
-        if (RedisCall.handles(call)) {
-            new RedisCall(this, host, space, key, false, Replies.NONE).read(call, snapshots);
-            return null;
+    /** Answers a call that has skipped the log. */
+    void read(Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
+        NamespaceState space = namespaces.find(call.namespace());
+        if (hook.claims(call)) {
+            hook.read(space, envelope, replies);
+        } else {
+            readMethod(space, call, envelope.objectKey());
+            host.answer(envelope, replies);
         }
+        host.releaseResult();
+    }
+
+    boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
+        return hook.claims(call)
+                ? hook.apply(space, call, key, full, replies)
+                : applyMethod(space, call, key, full, replies);
+    }
+
+    public void readMethod(@Nullable NamespaceState space, CallView call, long key) {
         try {
             TypeTable.Method method = types.methodOf(call);
-            if (method.effect() != Effect.READS) {
-                throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
-            }
-            StoredObject object = space == null ? null : find(space, key, call, method.type());
-            StoredObject target = object == null ? create(call, method) : object;
-            if (method.type() instanceof UserType code) {
-                return new UserCalls.Read(code, ((UserObject) target.live).state(), method.name());
-            }
-            host.read(target, method.name(), call);
+            host.read(objectToRead(space, call, key, method), method.name(), call);
         } catch (Refusal refusal) {
             host.complete(refusal.result());
         }
-        return null;
+    }
+
+    /** The call's object, or a fresh one that is not kept. Throws {@link Refusal} unless the method only reads. */
+    public StoredObject objectToRead(@Nullable NamespaceState space, CallView call, long key, TypeTable.Method method) {
+        if (method.effect() != Effect.READS) {
+            throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
+        }
+        StoredObject object = space == null ? null : find(space, key, call, method.type());
+        return object == null ? create(call, method) : object;
     }
 
     /** Runs a committed call. Returns false, having done nothing, if there is no room for it. */
-    boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
-        if (RedisCall.handles(call)) {
-            new RedisCall(this, host, space, key, full, replies).run(call);
-            return true;
-        }
+    public boolean applyMethod(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
         try {
             TypeTable.Method method = types.methodOf(call);
             StoredObject found = find(space, key, call, method.type());
             host.account.admit(purposeOf(call, method, found));
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
-            } else if (method.effect() == Effect.READS && !(method.type() instanceof UserType)) {
+            } else if (method.effect() == Effect.READS && !(method.type() instanceof StoredType)) {
                 host.read(found == null ? create(call, method) : found, method.name(), call);
                 checkResult(space.clients.results);
             } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
@@ -89,9 +102,6 @@ final class Dispatcher {
                     space.objects.add(key, object);
                 } else {
                     space.objects.reweigh(key, object);
-                }
-                if (method.type() instanceof UserType) {
-                    userCalls.queued(space.generation, object);
                 }
             }
         } catch (Refusal refusal) {
@@ -119,7 +129,8 @@ final class Dispatcher {
     }
 
     private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
-        // The commands of a Redis call have no identity, and cannot be put off once the first has run.
+        // The calls that a hook makes for one of its own have no identity, and cannot be put off once the first has
+        // run.
         if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
         }
@@ -141,7 +152,7 @@ final class Dispatcher {
         }
     }
 
-    static String needsIdentity(CallView call) {
+    public static String needsIdentity(CallView call) {
         return "this call of '" + call.method() + "' needs a client id and a sequence number";
     }
 
@@ -176,7 +187,7 @@ final class Dispatcher {
 
     private StoredObject create(CallView call, TypeTable.Method method) {
         StoredObject object = new StoredObject(call.name().toArray(), host.create(method.type()));
-        snapshots.markNew(object);
+        namespaces.snapshots.markNew(object);
         return object;
     }
 }

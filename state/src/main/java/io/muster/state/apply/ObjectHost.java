@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Runs objects' code, one method or alarm at a time, and is all that they see of the group. Whatever exception that
  * code throws becomes the call's result; an Error is left to halt the node.
  */
-final class ObjectHost implements Invocation {
+public final class ObjectHost implements Invocation {
     /** How the last method ended. */
-    enum Ending {
+    public enum Ending {
         NOT_YET,
         LONG,
         BYTES,
@@ -83,19 +83,33 @@ final class ObjectHost implements Invocation {
         account = new RoomAccount(clocks);
     }
 
-    Ending ending() {
+    public Ending ending() {
         if (hasValue || hasResult) {
             return hasResult ? Ending.BYTES : Ending.LONG;
         }
         return parkedAs == NOT_PARKED ? Ending.NOT_YET : Ending.PARKED;
     }
 
-    long value() {
+    public long value() {
         return value;
     }
 
-    byte[] result() {
+    public byte[] result() {
         return result;
+    }
+
+    /** Sends how the last method ended, which must not have parked its call. */
+    public void answer(Envelope call, Replies to) {
+        if (ending() == Ending.LONG) {
+            to.send(call.origin(), call.tag(), value);
+        } else {
+            call.answer(result, to);
+        }
+    }
+
+    /** For deferred calls, whose primary has already checked them against the room. */
+    public void chargeOutcomes(long charge, long putOff) {
+        account.chargeOutcomes(charge, putOff);
     }
 
     /** Runs a method that only reads, or throws {@link Refusal}. */
@@ -180,7 +194,7 @@ final class ObjectHost implements Invocation {
     }
 
     /** Changes an object outside any call. */
-    void change(NamespaceState in, long targetKey, StoredObject target, Replies to, Consumer<Context> change) {
+    public void change(NamespaceState in, long targetKey, StoredObject target, Replies to, Consumer<Context> change) {
         enter(in, targetKey, target, to);
         parkedAs = NOT_PARKED;
         change.accept(this);
@@ -202,7 +216,7 @@ final class ObjectHost implements Invocation {
         return created;
     }
 
-    void delete(NamespaceState in, long targetKey, StoredObject target, Replies to) {
+    public void delete(NamespaceState in, long targetKey, StoredObject target, Replies to) {
         enter(in, targetKey, target, to);
         wakeAll(Status.DELETED.result("the object was deleted"));
         wakeAt(-1);

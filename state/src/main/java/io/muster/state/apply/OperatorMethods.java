@@ -6,7 +6,6 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.types.Deployments;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -15,22 +14,22 @@ import java.util.TreeMap;
  * group's {@code end}.
  *
  * <ul>
- *   <li>{@code types} (a read): {@code types}, a list of what is deployed.
- *   <li>{@code deploy VERSION JAR METHODS}, where METHODS maps each type to a map of its methods' kinds.
- *   <li>{@code $fence TYPE VERSION METHOD}.
  *   <li>{@code pause ID}, and {@code resume ID}, whose {@code held} says that the pause had not run out.
  *   <li>{@code restore-status} (a read): {@code empty}, {@code stage}, {@code backup} and {@code attempt}.
  *   <li>{@code restore-begin ATTEMPT BACKUP}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE}, {@code restore-finish
  *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
+ *   <li>Those of the {@link CallHook}.
  * </ul>
  */
-record OperatorMethods(Deployments deployments, UserCalls userCalls, Gate gate, PieceLoader loader, boolean version1) {
+public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
     byte[] run(CallView call, boolean full) {
         String method = call.method().toString();
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
         Map<String, Object> result = new TreeMap<>(Map.of("end", loader.end()));
         try {
-            if (call.isRead()) {
+            if (hook.operate(call, in, result)) {
+                return Values.result(result);
+            } else if (call.isRead()) {
                 read(method, result);
             } else {
                 change(method, in, full, result);
@@ -44,26 +43,15 @@ record OperatorMethods(Deployments deployments, UserCalls userCalls, Gate gate, 
     }
 
     private void read(String method, Map<String, Object> result) {
-        switch (method) {
-            case "types" -> result.put("types", deployments.describe());
-            case "restore-status" -> {
-                result.putAll(gate.describeRestore());
-                result.put("empty", loader.isEmpty());
-            }
-            default -> throw noSuchMethod(method);
+        if (!method.equals("restore-status")) {
+            throw noSuchMethod(method);
         }
+        result.putAll(gate.describeRestore());
+        result.put("empty", loader.isEmpty());
     }
 
     private void change(String method, ByteReader in, boolean full, Map<String, Object> result) {
         switch (method) {
-            case "deploy" -> {
-                deployments.deploy(number(in), next(in, byte[].class), next(in, Map.class), version1);
-                userCalls.forgetWhatIsDue();
-            }
-            case "$fence" -> {
-                deployments.fence(next(in, String.class), number(in), next(in, String.class));
-                userCalls.forgetWhatIsDue();
-            }
             case "pause" -> gate.pause(number(in), loader.namespaces().clocks.now);
             case "resume" -> result.put("held", gate.resume(number(in)));
             case "restore-begin" -> gate.beginRestore(number(in), next(in, String.class), loader.isEmpty());
@@ -87,7 +75,8 @@ record OperatorMethods(Deployments deployments, UserCalls userCalls, Gate gate, 
         return next(in, Long.class);
     }
 
-    private static <T> T next(ByteReader in, Class<T> kind) {
+    /** Reads an argument, or throws {@link MalformedException}. */
+    public static <T> T next(ByteReader in, Class<T> kind) {
         Object value = Values.read(in);
         if (value == null || !kind.isInstance(value)) {
             throw new MalformedException("expected " + kind.getSimpleName());

@@ -20,8 +20,6 @@ import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
-import io.muster.state.types.UserObject;
-import io.muster.state.types.UserType;
 import java.util.Objects;
 
 /** Adds an {@code Unpacker}'s pieces to a group. Loading them all again, after an interruption, gives the same data. */
@@ -32,7 +30,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
     /** Whether the group holds nothing that a restore could collide with. */
     boolean isEmpty() {
         long userObjects = start == Slots.DIRECTORY ? 1 : 0;
-        if (namespaces.objectCount() > userObjects || !types.deployments.isEmpty()) {
+        if (namespaces.objectCount() > userObjects || !types.stored().isEmpty()) {
             return false;
         }
         boolean[] used = {false};
@@ -76,7 +74,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         } else if (tag == SnapshotFormat.RETIRED_NUMBER) {
             namespaces.clocks.retire(SnapshotFormat.readNumber(in));
         } else if (tag == SnapshotFormat.TYPE) {
-            types.deployments.install(UserType.read(in));
+            types.install(in);
         } else {
             long generation = SnapshotFormat.readNumber(in);
             if (namespaces.refusal(generation) != null) {
@@ -124,7 +122,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                 settle(object.live, in, context);
             }
         });
-        if (last && object.live instanceof UserObject own && own.isBlank()) {
+        if (last && object.live instanceof LiveObject.Deferring own && own.isBlank()) {
             host.delete(space, key, object, Replies.NONE);
         }
     }
@@ -137,7 +135,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             object.shiftTimes(shift);
             context.wakeAt(Math.max(0, timer + shift));
         }
-        if (object instanceof UserObject own) {
+        if (object instanceof LiveObject.Deferring own) {
             own.forgetCalls();
             return;
         }

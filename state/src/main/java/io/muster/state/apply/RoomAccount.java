@@ -162,7 +162,6 @@ final class RoomAccount {
         cancel();
     }
 
-    /** For calls of deployed types, whose primary has already checked them against the room. */
     void chargeOutcomes(long charge, long putOff) {
         clocks.charged += charge;
         putOffBytes += putOff;

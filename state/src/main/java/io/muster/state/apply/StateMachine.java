@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -31,9 +32,7 @@ import io.muster.state.records.Clients;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
 import io.muster.state.records.Refusals;
-import io.muster.state.types.Deployments;
 import io.muster.state.types.TypeTable;
-import io.muster.state.types.UserObject;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +56,7 @@ public final class StateMachine implements GroupState {
     private final GroupClocks clocks;
     private final ObjectHost host;
     private final Dispatcher dispatcher;
-    private final UserCalls userCalls;
+    private final Extension extension;
     private final Gate gate;
     private final KnownCalls known;
     private final Withdrawals withdrawals;
@@ -67,7 +66,8 @@ public final class StateMachine implements GroupState {
     private final CallRecord record = new CallRecord();
     private final Prefetcher prefetcher = new Prefetcher();
 
-    public StateMachine(int start, int end, TypeTable types, GroupNamespaces namespaces, Gate gate) {
+    public StateMachine(
+            int start, int end, TypeTable types, GroupNamespaces namespaces, Gate gate, Extension extension) {
         invariant(0 <= start && start < end && end <= Slots.DIRECTORY + 1, "a group owns some slots", start, end);
         this.start = start;
         this.end = end;
@@ -79,8 +79,8 @@ public final class StateMachine implements GroupState {
         known = new KnownCalls(namespaces, host.account);
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
-        userCalls = new UserCalls(types, namespaces, host);
-        dispatcher = new Dispatcher(types, namespaces.snapshots, host, sampler, userCalls);
+        this.extension = extension;
+        dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
         staging = new Staging(types, namespaces, host, dispatcher);
     }
 
@@ -211,13 +211,7 @@ public final class StateMachine implements GroupState {
                     replies);
             return;
         }
-        UserCalls.Read deferred = dispatcher.read(namespaces.find(call.namespace()), call, envelope.objectKey());
-        if (deferred != null) {
-            userCalls.answer(deferred, envelope, replies);
-        } else {
-            sendEnding(envelope, replies);
-            host.releaseResult();
-        }
+        dispatcher.read(envelope, replies);
     }
 
     @Override
@@ -235,8 +229,7 @@ public final class StateMachine implements GroupState {
 
     private RangeMethods rangeMethods(Envelope envelope) {
         PieceLoader loader = new PieceLoader(start, end, types, namespaces, host);
-        OperatorMethods operatorMethods =
-                new OperatorMethods(types.deployments, userCalls, gate, loader, host.isVersion1());
+        OperatorMethods operatorMethods = new OperatorMethods(dispatcher.hook, gate, loader);
         return new RangeMethods(namespaces, Slots.ofKey(envelope.objectKey()), end, operatorMethods);
     }
 
@@ -354,21 +347,13 @@ public final class StateMachine implements GroupState {
         }
         host.account.settle();
         if (waiter == null) {
-            sendEnding(envelope, replies);
+            host.answer(envelope, replies);
             return;
         }
         waiter.attach(envelope.origin(), envelope.tag(), replies);
         if (call.waitLimitMillis() == 0
-                || (waiter.waits.object.live instanceof UserObject && TaskCalls.isWriteOfFormat2(call))) {
+                || (waiter.waits.object.live instanceof LiveObject.Deferring && TaskCalls.isWriteOfFormat2(call))) {
             host.ring(space, waiter, replies);
-        }
-    }
-
-    private void sendEnding(Envelope envelope, Replies replies) {
-        if (host.ending() == ObjectHost.Ending.LONG) {
-            replies.send(envelope.origin(), envelope.tag(), host.value());
-        } else {
-            envelope.answer(host.result(), replies);
         }
     }
 
@@ -430,20 +415,21 @@ public final class StateMachine implements GroupState {
 
     @Override
     public byte @Nullable [] proposeOutcomes(long term, Room room, Runnable whenReady) {
-        return userCalls.propose(gate.isClosed() ? 0 : term, room, whenReady);
+        return dispatcher.hook.proposeOutcomes(gate.isClosed() ? 0 : term, room, whenReady);
     }
 
     @Override
     public void applyOutcomes(ByteReader rounds, Replies replies) {
-        userCalls.apply(rounds, !gate.isClosed(), replies);
+        dispatcher.hook.applyOutcomes(rounds, !gate.isClosed(), replies);
     }
 
     @Override
     public GroupState splitOff(int slot) {
         invariant(start < slot && slot < end, "a split leaves slots on both sides", start, slot);
-        StateMachine upper = new StateMachine(slot, end, types.copy(), namespaces.splitOff(slot), gate.copy());
+        StateMachine upper =
+                new StateMachine(slot, end, types.copy(), namespaces.splitOff(slot), gate.copy(), extension);
         end = slot;
-        userCalls.forgetWhatIsDue();
+        dispatcher.hook.forgetWhatIsDue();
         host.letGo();
         return upper;
     }
@@ -451,7 +437,7 @@ public final class StateMachine implements GroupState {
     @Override
     public Snapshot freeze() {
         return namespaces.snapshots.open(number -> new OpenSnapshot(number, start, end, namespaces, out -> {
-            types.deployments.write(out);
+            types.writeStored(out);
             gate.write(out);
         }));
     }
@@ -466,8 +452,8 @@ public final class StateMachine implements GroupState {
         return gate.isRestoring();
     }
 
-    public Deployments deployments() {
-        return types.deployments;
+    public TypeTable types() {
+        return types;
     }
 
     public GroupNamespaces namespaces() {

@@ -2,12 +2,12 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.protocol.CallView;
 import io.muster.protocol.TaskCalls;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.Waits;
-import io.muster.state.types.UserObject;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +51,7 @@ final class WaitReport {
                         "since",
                         waits.since));
                 object.put("time", spaces.clocks.clusterTime);
-                if (WITH_STATUS.contains(type) && !(waits.object.live instanceof UserObject)) {
+                if (WITH_STATUS.contains(type) && !(waits.object.live instanceof LiveObject.Deferring)) {
                     host.read(waits.object, "status", call);
                     object.put("status", host.result());
                     statusBytes += host.result().length;

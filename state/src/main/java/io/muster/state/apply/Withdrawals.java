@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -12,7 +13,6 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.records.CallRecord;
-import io.muster.state.types.UserObject;
 
 /**
  * Ends waits that nobody wants any more: their client has said so, or their {@linkplain WaitLeases lease} has lapsed. Only
@@ -42,7 +42,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
 
     /** A deployed type may be running its call just now, so that goes on waiting. */
     void withdraw(NamespaceState space, Waiter waiter, Replies replies) {
-        if (!(waiter.waits.object.live instanceof UserObject)) {
+        if (!(waiter.waits.object.live instanceof LiveObject.Deferring)) {
             boolean unnamed = waiter.client != null && waiter.client.kind() == CallHeader.GENERATED;
             end(space, waiter, unnamed ? FINAL : VACATED, replies);
         }

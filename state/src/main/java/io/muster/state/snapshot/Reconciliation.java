@@ -5,7 +5,7 @@ import io.muster.state.api.GroupState;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
-import io.muster.state.types.UserType;
+import io.muster.state.types.StoredType;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -13,18 +13,18 @@ import java.util.TreeSet;
 
 /** Gathers what all groups must agree on, from states that date from different times. They come from {@code GroupStates}. */
 public final class Reconciliation {
-    private final Map<String, UserType> newestTypes = new TreeMap<>();
+    private final Map<String, StoredType> newestTypes = new TreeMap<>();
     private final NavigableSet<Long> used = new TreeSet<>();
     private final NavigableSet<Long> retired = new TreeSet<>();
 
     public void noteTypesOf(GroupState state) {
-        for (UserType type : ((StateMachine) state).deployments().all()) {
+        for (StoredType type : ((StateMachine) state).types().stored().values()) {
             newestTypes.merge(type.name(), type, (known, other) -> other.supersedes(known) ? other : known);
         }
     }
 
     public void installNewestTypes(GroupState state) {
-        newestTypes.values().forEach(((StateMachine) state).deployments()::install);
+        newestTypes.values().forEach(((StateMachine) state).types()::install);
     }
 
     public void noteNamespacesOf(GroupState state) {

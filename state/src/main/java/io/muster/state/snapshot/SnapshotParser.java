@@ -13,7 +13,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
-import io.muster.state.types.UserType;
+import io.muster.state.types.StoredType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ final class SnapshotParser {
         /** The clocks and the sealed and dropped generations have been read into the namespaces. */
         default void header() {}
 
-        default void type(UserType type) {}
+        default void type(ByteReader saved) {}
 
         default void gate(Gate gate) {}
 
@@ -95,7 +95,7 @@ final class SnapshotParser {
         while (in.hasMore()) {
             require(!ended, "it goes on after its end");
             switch (in.u8()) {
-                case SnapshotFormat.TYPE -> visitor.type(UserType.read(in));
+                case SnapshotFormat.TYPE -> visitor.type(StoredType.skip(in));
                 case SnapshotFormat.GATE -> visitor.gate(Gate.read(in));
                 case SnapshotFormat.CHARGED -> namespaces.clocks.charged = readNumber(in);
                 case SnapshotFormat.OVER_QUOTA -> namespaces.setOverQuota(PackedLongs.read(in));

@@ -7,6 +7,7 @@ import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.Extension;
 import io.muster.state.apply.Gate;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.core.Slots;
@@ -22,7 +23,6 @@ import io.muster.state.records.ResultPool;
 import io.muster.state.table.Item;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
-import io.muster.state.types.UserType;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -37,6 +37,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
 
     private final TypeTable types;
     private final GroupNamespaces namespaces;
+    private final Extension extension;
     private final SnapshotParser reader;
     private final List<SharedResult> results = new ArrayList<>();
     private final List<Unlinked> unlinked = new ArrayList<>();
@@ -51,7 +52,8 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     private @Nullable Item item;
     private long key;
 
-    public SnapshotRestorer(TypeTable types, GroupNamespaces namespaces) {
+    public SnapshotRestorer(TypeTable types, GroupNamespaces namespaces, Extension extension) {
+        this.extension = extension;
         this.types = types;
         this.namespaces = namespaces;
         reader = new SnapshotParser(namespaces, this);
@@ -72,12 +74,12 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         require(reader.hasEnded(), "its last chunk is missing");
         unlinked.forEach(this::link);
         require(parkedRecords == 0, "a parked call has no waiter");
-        return new StateMachine(reader.start(), reader.end(), types, namespaces, gate);
+        return new StateMachine(reader.start(), reader.end(), types, namespaces, gate, extension);
     }
 
     @Override
-    public void type(UserType type) {
-        types.deployments.install(type);
+    public void type(ByteReader saved) {
+        types.install(saved);
     }
 
     @Override

@@ -13,7 +13,6 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
-import io.muster.state.types.UserType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.Map;
@@ -121,8 +120,8 @@ public final class Unpacker {
         }
 
         @Override
-        public void type(UserType type) {
-            type.write(body.u8(SnapshotFormat.TYPE));
+        public void type(ByteReader saved) {
+            body.u8(SnapshotFormat.TYPE).raw(saved.array(), saved.position(), saved.remaining());
             emit(reader.start(), reader.end());
         }
 

@@ -5,12 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.core.NameBytes;
+import io.muster.state.core.SnapshotFormat;
 import io.muster.state.records.Client;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,27 +45,44 @@ public final class TypeTable {
         }
     }
 
-    public final Programs programs;
-    public final Deployments deployments = new Deployments(this);
+    private final Function<ByteReader, StoredType> reader;
+    private final SortedMap<String, StoredType> stored = new TreeMap<>();
     private Known[] known;
 
-    public TypeTable(List<ObjectType> types, Programs programs) {
-        this.programs = programs;
+    public TypeTable(List<ObjectType> types, Function<ByteReader, StoredType> reader) {
+        this.reader = reader;
         known = types.stream().map(Known::new).toArray(Known[]::new);
     }
 
     public TypeTable copy() {
         TypeTable copy =
-                new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), programs);
-        deployments.all().forEach(copy.deployments::install);
+                new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), reader);
+        copy.stored.putAll(stored);
         return copy;
     }
 
-    /** Adds a type after the built-in ones, in place of any of the same name. */
-    void put(ObjectType type) {
-        Stream<Known> others =
-                Arrays.stream(known).filter(each -> !each.type.name().equals(type.name()));
-        known = Stream.concat(others, Stream.of(new Known(type))).toArray(Known[]::new);
+    /** By name. Only {@link #install} may change it. */
+    public SortedMap<String, StoredType> stored() {
+        return stored;
+    }
+
+    public void install(ByteReader saved) {
+        install(reader.apply(saved));
+    }
+
+    /** Adds a type after the built-in ones, in place of any of the same name. It can be repeated, and can come late. */
+    public void install(StoredType type) {
+        StoredType present = stored.get(type.name());
+        if (present == null || type.supersedes(present)) {
+            stored.put(type.name(), type);
+            Stream<Known> others =
+                    Arrays.stream(known).filter(each -> !each.type.name().equals(type.name()));
+            known = Stream.concat(others, Stream.of(new Known(type))).toArray(Known[]::new);
+        }
+    }
+
+    public void writeStored(ByteWriter out) {
+        stored.values().forEach(type -> type.write(out.u8(SnapshotFormat.TYPE)));
     }
 
     public @Nullable ObjectType named(byte[] bytes, int offset, int length) {

@@ -1,2 +1,2 @@
-/** The types that a group knows. The primary runs the code of deployed ones, and replicas store and check the outcome. */
+/** The types that a group knows. */
 package io.muster.state.types;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
+import io.muster.ext.deployed.CodeThread;
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.ReplicaReport;
@@ -11,7 +12,6 @@ import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.World;
 import io.muster.state.api.GroupState;
-import io.muster.state.types.CodeThread;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

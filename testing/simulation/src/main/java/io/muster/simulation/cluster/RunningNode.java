@@ -3,6 +3,7 @@ package io.muster.simulation.cluster;
 import static io.muster.simulation.kernel.Nanos.MICROSECOND;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
+import io.muster.ext.deployed.CodeThread;
 import io.muster.node.Node;
 import io.muster.node.env.Lane;
 import io.muster.node.env.Network;
@@ -19,7 +20,6 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.SimulatedThread;
 import io.muster.simulation.kernel.World;
-import io.muster.state.types.CodeThread;
 import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.Arrays;

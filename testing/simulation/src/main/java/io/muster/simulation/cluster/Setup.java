@@ -3,6 +3,8 @@ package io.muster.simulation.cluster;
 import static io.muster.simulation.kernel.Nanos.MICROSECOND;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 
+import io.muster.ext.Extensions;
+import io.muster.ext.deployed.CodeThread;
 import io.muster.node.env.JunctionSettings;
 import io.muster.node.env.NodeSettings;
 import io.muster.objects.BuiltInTypes;
@@ -15,7 +17,6 @@ import io.muster.replication.Timing;
 import io.muster.simulation.kernel.Dice;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
-import io.muster.state.types.CodeThread;
 import io.muster.storage.StoreSettings;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -164,8 +165,7 @@ public final class Setup {
                 Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
                         .toList(),
                 node.forgetAfterMillis(),
-                _ -> new TurnProgram(),
-                codeThread);
+                new Extensions(_ -> new TurnProgram(), codeThread));
     }
 
     Member member(int id, int machine) {

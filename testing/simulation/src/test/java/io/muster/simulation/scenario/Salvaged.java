@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import io.muster.ext.Extensions;
 import io.muster.node.salvage.Salvage;
 import io.muster.node.salvage.SalvageFindings;
 import io.muster.placement.directory.SystemTypes;
@@ -39,7 +40,8 @@ final class Salvaged {
             disks.put("folder " + disks.size(), disk);
         }
         try {
-            GroupStates factory = new GroupStates(SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS);
+            GroupStates factory = new GroupStates(
+                    SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay());
             findings = new Salvage(disks, factory).writeTo(state -> states.put(state.start(), state));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.ext.Extensions;
 import io.muster.node.salvage.Salvage;
 import io.muster.objects.BuiltInTypes;
 import io.muster.simulation.cluster.Answer;
@@ -50,7 +51,9 @@ class UpgradeStoriesTest extends Story {
         cluster.members().forEach(Machine::crash);
         var folders = Map.of("first", a.drive().disk(), "second", b.drive().disk());
         assertThatThrownBy(() -> new Salvage(
-                        folders, new GroupStates(BuiltInTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS)))
+                        folders,
+                        new GroupStates(
+                                BuiltInTypes.all(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay())))
                 .hasMessageStartingWith("first is from an upgrade after which");
     }
 

@@ -1,0 +1,161 @@
+package io.muster.ext.deployed;
+
+import io.muster.objects.values.Footprint;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import io.muster.state.core.Room;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs an object's calls in arrival order, without changing it. Those that wait are tried again after every change,
+ * ahead of later ones. Equal calls are tried once, so a thousand workers that wait for the same thing cost one attempt.
+ * It copies what it needs of the object, and may then be handed to the code thread.
+ */
+public final class OutcomeMaker {
+    private static final int MAX_ENDINGS = 8192;
+
+    /** An outcome that adds no more than this is paid for by its place in the log. */
+    private static final int UNCHARGED_BYTES = 32 << 10;
+
+    private static final byte[] NO_ROOM = Status.FULL.result("a node is short of memory, so the call may not add data");
+
+    /** Equal calls, from the first that has not ended. */
+    private static final class Line {
+        final byte[] request;
+        final long[] calls;
+        int ended;
+        /** The state that the last attempt found and left, and that attempt's result. */
+        byte @Nullable [] sawState;
+
+        byte[] result = {};
+
+        Line(UserObject object, NavigableSet<Long> alike) {
+            request = object.request(alike.first());
+            // One more than an outcome can end, so that the line is not taken for finished.
+            calls = new long[Math.min(alike.size(), MAX_ENDINGS + 1)];
+            Iterator<Long> numbers = alike.iterator();
+            Arrays.setAll(calls, _ -> numbers.next());
+        }
+
+        long first() {
+            return calls[ended];
+        }
+    }
+
+    private final UserType code;
+    private final Room room;
+    private final long revision;
+    private final long lastCall;
+    private final byte[] stateBefore;
+    private final Queue<Line> ready = new PriorityQueue<>(Comparator.comparingLong(Line::first));
+    private final List<Line> waiting = new ArrayList<>();
+    private final List<UserOutcome.Ending> endings = new ArrayList<>();
+    private byte[] state;
+    private long triedThrough;
+    private long nanos;
+    private long resultBytes;
+    private long charge;
+    private long wanted;
+
+    public OutcomeMaker(UserObject object, UserType code, Room room) {
+        this.room = room;
+        this.code = code;
+        revision = object.revision();
+        lastCall = object.lastCall();
+        stateBefore = object.state();
+        state = object.state();
+        triedThrough = object.triedThrough(code);
+        for (NavigableSet<Long> alike : object.alikeCalls()) {
+            (alike.first() <= triedThrough ? waiting : ready).add(new Line(object, alike));
+        }
+    }
+
+    public long nanos() {
+        return nanos;
+    }
+
+    /** What the outcome adds to memory, if that is enough to count. */
+    public long charge() {
+        return charge;
+    }
+
+    /** The room that a call was put off for, or 0. */
+    public long wanted() {
+        return wanted;
+    }
+
+    /** It ends before a call that would take its charge past {@code maxCharge}. */
+    public UserOutcome make(Programs programs, long maxNanos, long maxBytes, long maxCharge) {
+        Program program = programs.of(code);
+        while (!ready.isEmpty()
+                && wanted == 0
+                && nanos < maxNanos
+                && resultBytes < maxBytes
+                && endings.size() < MAX_ENDINGS) {
+            attempt(program, ready.remove(), maxCharge);
+        }
+        return new UserOutcome(
+                revision,
+                code.stamp(),
+                endings,
+                state == stateBefore ? null : state,
+                ready.isEmpty() ? lastCall : triedThrough);
+    }
+
+    private void attempt(Program program, Line line, long maxCharge) {
+        if (line.sawState == state) {
+            end(line, false);
+            return;
+        }
+        ByteReader request = new ByteReader(line.request);
+        Program.Run run = program.run(code.name(), state, request.text(), request);
+        nanos += run.nanos();
+        byte[] result = run.result();
+        if (result == null) {
+            triedThrough = line.first();
+            waiting.add(line);
+            return;
+        }
+        if (!room.holds(run.state().length - stateBefore.length, result.length)) {
+            line.result = NO_ROOM;
+            line.sawState = state;
+            end(line, false);
+            return;
+        }
+        long cost =
+                Footprint.atMost(Math.max(0, run.state().length - stateBefore.length) + resultBytes + result.length);
+        if (cost > UNCHARGED_BYTES) {
+            if (cost > maxCharge) {
+                wanted = cost;
+                ready.add(line);
+                return;
+            }
+            charge = cost;
+        }
+        line.result = result;
+        line.sawState = state;
+        if (run.state() != state) {
+            state = run.state();
+            triedThrough = -1;
+            ready.addAll(waiting);
+            waiting.clear();
+        }
+        end(line, run.repeatable());
+    }
+
+    private void end(Line line, boolean checkable) {
+        resultBytes += !endings.isEmpty() && endings.getLast().result() == line.result ? 0 : line.result.length;
+        endings.add(new UserOutcome.Ending(line.first(), line.result, checkable));
+        if (++line.ended < line.calls.length) {
+            ready.add(line);
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package io.muster.ext.deployed;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
+import org.jspecify.annotations.Nullable;
+
+/** The code of a deployed jar. Nothing that it does is trusted to be the same on another replica. */
+public interface Program {
+    /** The state of an object that no call has changed. */
+    @SuppressWarnings("MutablePublicArray")
+    byte[] BLANK = {};
+
+    /**
+     * One attempt at a call.
+     *
+     * @param result null if the call has to wait
+     * @param state the very array that was given, unless the call changed it
+     * @param repeatable false if the attempt ran out of time, memory or stack, which another might not
+     */
+    record Run(byte @Nullable [] result, byte[] state, boolean repeatable, long nanos) {}
+
+    /** Never throws. */
+    Run run(String type, byte[] state, String method, ByteReader arguments);
+
+    /** A program that fails every call. */
+    static Program failing(String why) {
+        return (type, state, method, arguments) -> new Run(Status.FAILED.result(why), state, false, 0);
+    }
+}

@@ -1,0 +1,22 @@
+package io.muster.ext.redis;
+
+import org.jspecify.annotations.Nullable;
+
+/** The objects of one slot, which nothing else touches while a {@link RedisScript} runs. */
+public interface Keyspace {
+    /** The name of the object's type, or null if there is no such object. */
+    @Nullable
+    String typeOf(byte[] key);
+
+    /**
+     * Calls a method that never waits, and returns its value as {@link Encoded#readRest} gives it, or throws {@link
+     * io.muster.objects.values.Refusal}.
+     */
+    @Nullable
+    Object call(String type, byte[] key, String method, @Nullable Object... arguments);
+
+    boolean holds(byte[] key);
+
+    /** Whether a node is short of room, so that nothing may be added. */
+    boolean isFull();
+}

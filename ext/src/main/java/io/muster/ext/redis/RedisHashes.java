@@ -1,0 +1,172 @@
+package io.muster.ext.redis;
+
+import static io.muster.ext.redis.RedisKeys.MAP;
+
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.Limits;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Redis's hashes, which are maps. */
+final class RedisHashes {
+    private RedisHashes() {}
+
+    static void hget(Keyspace space, byte[][] words, Resp reply) {
+        reply.bulk(read(space, words[1], words[2]));
+    }
+
+    static void hmget(Keyspace space, byte[][] words, Resp reply) {
+        reply.array(words.length - 2);
+        for (int i = 2; i < words.length && !RedisScript.isOverLimit(reply); i++) {
+            reply.bulk(read(space, words[1], words[i]));
+        }
+    }
+
+    static void hexists(Keyspace space, byte[][] words, Resp reply) {
+        reply.flag(find(space, words[1], words[2]) != null);
+    }
+
+    static void hstrlen(Keyspace space, byte[][] words, Resp reply) {
+        byte[] held = read(space, words[1], words[2]);
+        reply.integer(held == null ? 0 : held.length);
+    }
+
+    static void hlen(Keyspace space, byte[][] words, Resp reply) {
+        reply.integer(size(space, words[1]));
+    }
+
+    static void hgetall(Keyspace space, byte[][] words, Resp reply) {
+        list(space, words[1], reply::map, (field, value) -> {
+            append(field, reply);
+            append(Scalars.toBytes(value), reply);
+        });
+    }
+
+    static void hkeys(Keyspace space, byte[][] words, Resp reply) {
+        list(space, words[1], reply::array, (field, value) -> append(field, reply));
+    }
+
+    static void hvals(Keyspace space, byte[][] words, Resp reply) {
+        list(space, words[1], reply::array, (field, value) -> append(Scalars.toBytes(value), reply));
+    }
+
+    static void hset(Keyspace space, byte[][] words, Resp reply) {
+        reply.integer(putAll(space, words));
+    }
+
+    static void hmset(Keyspace space, byte[][] words, Resp reply) {
+        putAll(space, words);
+        reply.ok();
+    }
+
+    static void hsetnx(Keyspace space, byte[][] words, Resp reply) {
+        reply.flag(space.call(MAP, words[1], "put-if-absent", field(words[2]), Scalars.toValue(words[3])) == null);
+    }
+
+    static void hdel(Keyspace space, byte[][] words, Resp reply) {
+        List<String> fields =
+                Arrays.stream(words, 2, words.length).map(RedisHashes::field).toList();
+        long before = size(space, words[1]);
+        if (before > 0) {
+            fields.forEach(field -> space.call(MAP, words[1], "remove", field));
+            deleteIfEmpty(space, words[1]);
+        }
+        reply.integer(before - size(space, words[1]));
+    }
+
+    static void hincrby(Keyspace space, byte[][] words, Resp reply) {
+        long amount = Scalars.integer(words[3]);
+        byte[] held = read(space, words[1], words[2]);
+        long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held, "ERR hash value is not an integer"), amount);
+        space.call(MAP, words[1], "set", field(words[2]), sum);
+        reply.integer(sum);
+    }
+
+    static void hincrbyfloat(Keyspace space, byte[][] words, Resp reply) {
+        BigDecimal amount = Scalars.decimal(words[3]);
+        byte[] held = read(space, words[1], words[2]);
+        Object sum = Scalars.sum(
+                held == null ? BigDecimal.ZERO : Scalars.decimal(held, "ERR hash value is not a float"), amount);
+        space.call(MAP, words[1], "set", field(words[2]), sum);
+        reply.bulk(Scalars.toBytes(sum));
+    }
+
+    /** Returns how many fields are new. If the map reaches its limit part of the way, the rest is taken back. */
+    private static long putAll(Keyspace space, byte[][] words) {
+        List<String> fields = new ArrayList<>();
+        for (int i = 2; i < words.length; i += 2) {
+            fields.add(field(words[i]));
+        }
+        List<@Nullable Object> replaced = new ArrayList<>();
+        try {
+            for (int i = 0; i < fields.size(); i++) {
+                replaced.add(space.call(MAP, words[1], "put", fields.get(i), Scalars.toValue(words[2 * i + 3])));
+            }
+        } catch (Refusal refusal) {
+            for (int i = replaced.size() - 1; i >= 0; i--) {
+                if (replaced.get(i) == null) {
+                    space.call(MAP, words[1], "remove", fields.get(i));
+                } else {
+                    space.call(MAP, words[1], "set", fields.get(i), replaced.get(i));
+                }
+            }
+            throw refusal;
+        }
+        return replaced.stream().filter(Objects::isNull).count();
+    }
+
+    private static void deleteIfEmpty(Keyspace space, byte[] key) {
+        if (size(space, key) == 0) {
+            RedisKeys.delete(space, key);
+        }
+    }
+
+    private static long size(Keyspace space, byte[] key) {
+        return look(space, key, "size") instanceof Long size ? size : 0;
+    }
+
+    private static void list(
+            Keyspace space, byte[] key, IntConsumer onSize, BiConsumer<byte[], @Nullable Object> onEntry) {
+        if (look(space, key, "all") instanceof Encoded all) {
+            onSize.accept(all.size());
+            all.forEach(onEntry);
+        } else {
+            onSize.accept(0);
+        }
+    }
+
+    /** A reply that is over the limit will be refused, and a double of 9 bytes can print as 300. */
+    private static void append(byte @Nullable [] item, Resp reply) {
+        if (!RedisScript.isOverLimit(reply)) {
+            reply.bulk(item);
+        }
+    }
+
+    private static byte @Nullable [] read(Keyspace space, byte[] key, byte[] field) {
+        return Scalars.toBytes(find(space, key, field));
+    }
+
+    private static @Nullable Object find(Keyspace space, byte[] key, byte[] field) {
+        return look(space, key, "get", field(field));
+    }
+
+    private static @Nullable Object look(Keyspace space, byte[] key, String method, Object... arguments) {
+        return MAP.equals(space.typeOf(key)) || RedisKeys.exists(space, key)
+                ? space.call(MAP, key, method, arguments)
+                : null;
+    }
+
+    private static String field(byte[] bytes) {
+        String field = bytes.length > Limits.MAX_NAME_BYTES ? null : Scalars.text(bytes);
+        if (field == null) {
+            throw new RedisError("ERR a field must be UTF-8 text of at most " + Limits.MAX_NAME_BYTES + " bytes");
+        }
+        return field;
+    }
+}

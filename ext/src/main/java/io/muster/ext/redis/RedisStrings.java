@@ -1,0 +1,152 @@
+package io.muster.ext.redis;
+
+import static io.muster.ext.redis.RedisKeys.COUNTER;
+import static io.muster.ext.redis.RedisKeys.MAP;
+import static io.muster.ext.redis.RedisKeys.VALUE;
+
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Redis's strings, which are counters while they hold integers, and otherwise values. A value stays a value. */
+final class RedisStrings {
+    private RedisStrings() {}
+
+    static void get(Keyspace space, byte[][] words, Resp reply) {
+        reply.bulk(read(space, words[1]));
+    }
+
+    static void mget(Keyspace space, byte[][] words, Resp reply) {
+        reply.array(words.length - 1);
+        for (int i = 1; i < words.length && !RedisScript.isOverLimit(reply); i++) {
+            reply.bulk(RedisKeys.kindOf(space, words[i]).equals(RedisKeys.STRING) ? read(space, words[i]) : null);
+        }
+    }
+
+    static void strlen(Keyspace space, byte[][] words, Resp reply) {
+        byte[] held = read(space, words[1]);
+        reply.integer(held == null ? 0 : held.length);
+    }
+
+    static void set(Keyspace space, byte[][] words, Resp reply) {
+        boolean ifAbsent = false;
+        boolean ifPresent = false;
+        boolean returnsOld = false;
+        for (int i = 3; i < words.length; i++) {
+            switch (Scalars.keyword(words[i])) {
+                case "nx" -> ifAbsent = true;
+                case "xx" -> ifPresent = true;
+                case "get" -> returnsOld = true;
+                case "keepttl" -> {}
+                case "ex", "px", "exat", "pxat" -> throw new RedisError("ERR keys cannot expire in Muster");
+                default -> throw RedisError.syntax();
+            }
+        }
+        if (ifAbsent && ifPresent) {
+            throw RedisError.syntax();
+        }
+        byte[] old = returnsOld ? read(space, words[1]) : null;
+        boolean wanted = (!ifAbsent && !ifPresent) || RedisKeys.exists(space, words[1]) == ifPresent;
+        if (wanted) {
+            write(space, words[1], Scalars.toValue(words[2]));
+        }
+        if (wanted && !returnsOld) {
+            reply.ok();
+        } else {
+            reply.bulk(old);
+        }
+    }
+
+    static void setnx(Keyspace space, byte[][] words, Resp reply) {
+        reply.flag(setAll(space, words, true));
+    }
+
+    static void mset(Keyspace space, byte[][] words, Resp reply) {
+        setAll(space, words, false);
+        reply.ok();
+    }
+
+    static void getset(Keyspace space, byte[][] words, Resp reply) {
+        get(space, words, reply);
+        write(space, words[1], Scalars.toValue(words[2]));
+    }
+
+    static void getdel(Keyspace space, byte[][] words, Resp reply) {
+        get(space, words, reply);
+        RedisKeys.delete(space, words[1]);
+    }
+
+    static void incr(Keyspace space, byte[][] words, Resp reply) {
+        reply.integer(add(space, words[1], words.length == 2 ? 1 : Scalars.integer(words[2])));
+    }
+
+    static void decr(Keyspace space, byte[][] words, Resp reply) {
+        long amount = words.length == 2 ? 1 : Scalars.integer(words[2]);
+        if (amount == Long.MIN_VALUE) {
+            throw new RedisError("ERR decrement would overflow");
+        }
+        reply.integer(add(space, words[1], -amount));
+    }
+
+    static void incrbyfloat(Keyspace space, byte[][] words, Resp reply) {
+        byte[] held = read(space, words[1]);
+        Object sum = Scalars.sum(held == null ? BigDecimal.ZERO : Scalars.decimal(held), Scalars.decimal(words[2]));
+        write(space, words[1], sum);
+        reply.bulk(Scalars.toBytes(sum));
+    }
+
+    private static long add(Keyspace space, byte[] key, long amount) {
+        String type = space.typeOf(key);
+        if (type == null || type.equals(COUNTER)) {
+            return (Long) Objects.requireNonNull(space.call(COUNTER, key, "add", amount));
+        }
+        byte[] held = read(space, key);
+        long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held), amount);
+        write(space, key, sum);
+        return sum;
+    }
+
+    private static boolean setAll(Keyspace space, byte[][] words, boolean ifAbsent) {
+        for (int i = 1; i < words.length; i += 2) {
+            if (ifAbsent && RedisKeys.exists(space, words[i])) {
+                return false;
+            }
+            checkReplaceable(space.typeOf(words[i]));
+        }
+        for (int i = 1; i < words.length; i += 2) {
+            write(space, words[i], Scalars.toValue(words[i + 1]));
+        }
+        return true;
+    }
+
+    private static byte @Nullable [] read(Keyspace space, byte[] key) {
+        String type = space.typeOf(key);
+        if (type != null && (type.equals(COUNTER) || type.equals(VALUE))) {
+            return Scalars.toBytes(space.call(type, key, "get"));
+        }
+        if (type != null && RedisKeys.exists(space, key)) {
+            throw RedisError.wrongType();
+        }
+        return null;
+    }
+
+    private static void write(Keyspace space, byte[] key, Object value) {
+        String type = space.typeOf(key);
+        checkReplaceable(type);
+        String wanted = value instanceof Long && !VALUE.equals(type) ? COUNTER : VALUE;
+        if (type != null && !type.equals(wanted)) {
+            if (space.isFull()) {
+                throw RedisError.full();
+            }
+            RedisKeys.delete(space, key);
+        }
+        space.call(wanted, key, "set", value);
+    }
+
+    /** As in Redis, a string replaces a hash. It does not replace what Redis lacks, such as a barrier. */
+    private static void checkReplaceable(@Nullable String type) {
+        if (type != null && !type.equals(COUNTER) && !type.equals(VALUE) && !type.equals(MAP)) {
+            throw RedisError.wrongType();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.muster.ext.redis;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Redis has only strings of bytes. This turns them into the values that other clients expect, and back unchanged. */
+public final class Scalars {
+    private static final int LONGEST_INTEGER = 20;
+    private static final int LONGEST_KEYWORD = 128;
+    private static final int LONGEST_DECIMAL = 400;
+    private static final int DECIMAL_PLACES = 17;
+    private static final int SCRATCH_CHARS = 4096;
+
+    private Scalars() {}
+
+    /** A command's name or an option, in lower case and cut to a length that an error can quote. */
+    public static String keyword(byte[] word) {
+        return new String(word, 0, Math.min(word.length, LONGEST_KEYWORD), UTF_8).toLowerCase(Locale.ROOT);
+    }
+
+    /** Null unless the bytes are valid UTF-8. */
+    public static @Nullable String text(byte[] bytes) {
+        // Checked through a small buffer: decoding at once would take twice the bytes, even to fail at the first.
+        CharsetDecoder decoder = UTF_8.newDecoder();
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length, SCRATCH_CHARS));
+        CoderResult result;
+        do {
+            result = decoder.decode(in, scratch.clear(), true);
+        } while (result.isOverflow());
+        return result.isError() ? null : new String(bytes, UTF_8);
+    }
+
+    public static long integer(byte[] bytes) {
+        return integer(bytes, "ERR value is not an integer or out of range");
+    }
+
+    static long integer(byte[] bytes, String otherwise) {
+        Long number = exactInteger(bytes);
+        if (number == null) {
+            throw new RedisError(otherwise);
+        }
+        return number;
+    }
+
+    /** A long if it prints as these very bytes, or else text if they are UTF-8, or else the bytes. */
+    static Object toValue(byte[] bytes) {
+        Object value = exactInteger(bytes);
+        value = value == null ? text(bytes) : value;
+        return value == null ? bytes : value;
+    }
+
+    static byte @Nullable [] toBytes(@Nullable Object value) {
+        if (value == null || value instanceof byte[]) {
+            return (byte[]) value;
+        } else if (value instanceof String || value instanceof Long) {
+            return value.toString().getBytes(UTF_8);
+        } else if (value instanceof Double number) {
+            return format(number).getBytes(UTF_8);
+        } else if (value instanceof Encoded encoded) {
+            byte[] string = encoded.string();
+            if (string != null) {
+                return string;
+            }
+        }
+        throw new RedisError("WRONGTYPE the value is not a string or a number: use MUSTER.CALL");
+    }
+
+    static String format(double number) {
+        if (Double.isFinite(number)) {
+            return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+        }
+        return Double.isNaN(number) ? "nan" : number > 0 ? "inf" : "-inf";
+    }
+
+    static long sum(long held, long amount) {
+        try {
+            return Math.addExact(held, amount);
+        } catch (ArithmeticException e) {
+            throw overflow();
+        }
+    }
+
+    static RedisError overflow() {
+        return new RedisError("ERR increment or decrement would overflow");
+    }
+
+    /** A double, so that other clients can merge into it, unless only text can hold all of its digits. */
+    static Object sum(BigDecimal held, BigDecimal amount) {
+        BigDecimal sum = held.add(amount).setScale(DECIMAL_PLACES, RoundingMode.HALF_EVEN);
+        if (Double.isInfinite(sum.doubleValue())) {
+            throw new RedisError("ERR increment would produce NaN or Infinity");
+        }
+        String digits = sum.stripTrailingZeros().toPlainString();
+        return format(sum.doubleValue()).equals(digits) ? sum.doubleValue() : digits;
+    }
+
+    static BigDecimal decimal(byte[] bytes) {
+        return decimal(bytes, "ERR value is not a valid float");
+    }
+
+    /** Length and exponent are bounded, as either could make a sum take minutes. */
+    static BigDecimal decimal(byte[] bytes, String otherwise) {
+        if (bytes.length > LONGEST_DECIMAL) {
+            throw new RedisError(otherwise);
+        }
+        BigDecimal number;
+        try {
+            number = new BigDecimal(new String(bytes, ISO_8859_1));
+        } catch (NumberFormatException e) {
+            throw new RedisError(otherwise);
+        }
+        if (Math.abs((long) number.scale()) > LONGEST_DECIMAL) {
+            throw new RedisError(otherwise);
+        }
+        return number;
+    }
+
+    private static @Nullable Long exactInteger(byte[] bytes) {
+        if (bytes.length == 0 || bytes.length > LONGEST_INTEGER) {
+            return null;
+        }
+        boolean negative = bytes[0] == '-';
+        long number = 0;
+        for (int i = negative ? 1 : 0; i < bytes.length; i++) {
+            number = 10 * number + (negative ? '0' - bytes[i] : bytes[i] - '0');
+        }
+        // Printing it again finds everything else: other characters, leading zeros and overflow.
+        return Arrays.equals(Long.toString(number).getBytes(UTF_8), bytes) ? number : null;
+    }
+}

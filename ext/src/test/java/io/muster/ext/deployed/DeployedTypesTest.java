@@ -1,0 +1,231 @@
+package io.muster.ext.deployed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.ext.Extensions;
+import io.muster.objects.BuiltInTypes;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.state.Caller;
+import io.muster.state.GroupStates;
+import io.muster.state.Inbox;
+import io.muster.state.Replica;
+import io.muster.state.api.GroupState;
+import io.muster.state.api.Objection;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Deployed types in one group, with a program that stands in for a jar. */
+class DeployedTypesTest {
+    private static final Map<String, ?> METHODS = Map.of(
+            "pot", Map.of("add", "changes", "dice", "changes", "swell", "changes", "take", "waits", "get", "reads"));
+
+    private long rolls;
+    private final GroupStates states =
+            new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, new Extensions(jar -> this::run));
+    private Replica primary = new Replica(states);
+
+    private Program.Run run(String type, byte[] state, String method, ByteReader arguments) {
+        if (method.equals("swell")) {
+            return new Program.Run(Values.result(null), Arrays.copyOf(state, state.length + 100_000), true, 0);
+        }
+        long held = state.length == 0 ? 0 : new ByteReader(state).signed();
+        long after = switch (method) {
+            case "add" -> held + (Long) Values.read(arguments);
+            case "take" -> held - 1;
+            case "dice" -> ++rolls;
+            default -> held;
+        };
+        byte[] next = after == held || after < 0
+                ? state
+                : new ByteWriter().signed(after).toArray();
+        return new Program.Run(after < 0 ? null : Values.result(after), next, true, 0);
+    }
+
+    private Object range(String method, Object... arguments) {
+        return primary.call(Caller.logged().call("$range", "0", method, arguments));
+    }
+
+    private void deploy(long version) {
+        assertThat(range("deploy", version, new byte[] {1}, METHODS)).isInstanceOf(Map.class);
+    }
+
+    private void settle(long term) {
+        for (byte[] outcomes; (outcomes = primary.state.proposeOutcomes(term, Room.UNLIMITED, () -> {})) != null; ) {
+            primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
+        }
+    }
+
+    private Object call(CallView call) {
+        long tag = primary.send(call);
+        settle(1);
+        return primary.answer(tag);
+    }
+
+    private Object held() {
+        return primary.call(Caller.reader().call("pot", "p", "get"));
+    }
+
+    @Test
+    void theGroupGoesOnWhileDeployedCodeRunsAndADeleteEndsTheCall() {
+        Queue<Runnable> codeThread = new ArrayDeque<>();
+        primary = new Replica(new GroupStates(
+                BuiltInTypes.all(),
+                Replica.FORGET_MILLIS,
+                new Extensions(jar -> this::run, new CodeThread(codeThread::add, Runnable::run))));
+        deploy(1);
+        long add = primary.send(Caller.named("ada", 1).call("pot", "p", "add", 5));
+        long read = primary.send(Caller.reader().call("pot", "p", "get"));
+        AtomicBoolean woken = new AtomicBoolean();
+        assertThat(primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> woken.set(true)))
+                .isNull();
+        assertThat(primary.call(Caller.named("bob", 1).call("pot", "p", "delete")))
+                .isEqualTo(true);
+
+        codeThread.forEach(Runnable::run);
+        assertThat(woken).isTrue();
+        codeThread.clear();
+        settle(1);
+        assertThat(primary.answer(read)).isEqualTo(0L);
+        assertThat(primary.answer(add)).isEqualTo(Status.DELETED);
+        assertThat(primary.state.objectCount()).isZero();
+    }
+
+    @Test
+    void aOutcomeThatTwoPrimariesLogRunsOnce() {
+        deploy(1);
+        CallView add = Caller.named("ada", 1).call("pot", "p", "add", 5);
+        primary.send(add);
+        byte[] first = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+        byte[] second = primary.state.proposeOutcomes(2, Room.UNLIMITED, () -> {});
+        primary.state.applyOutcomes(new ByteReader(first), primary.inbox);
+        primary.state.applyOutcomes(new ByteReader(second), primary.inbox);
+        assertThat(call(add)).isEqualTo(5L);
+        assertThat(held()).isEqualTo(5L);
+    }
+
+    @Test
+    void typesAndQueuedCallsSurviveAnSnapshotAndASplit() {
+        deploy(1);
+        String name = Replica.nameIn(true, "p");
+        CallView take = Caller.named("ada", 1).call("pot", name, "take");
+        call(take);
+        primary.send(Caller.named("bob", 1).call("pot", name, "add", 3));
+        GroupState.Restorer restorer = states.restorer();
+        Replica.drain(primary.state.freeze()).forEach(restorer::add);
+        GroupState copy = restorer.finish();
+        assertThat(Replica.digestOf(copy)).isEqualTo(primary.digest());
+        primary = new Replica(copy.splitOff(Slots.COUNT / 2));
+        assertThat(call(take)).isEqualTo(2L);
+    }
+
+    @Test
+    void aWaitLimitEndsOnlyACallThatHasToWait() {
+        deploy(1);
+        assertThat(call(Caller.generated(1, 1).limit(0).call("pot", "p", "take")))
+                .isEqualTo(Status.WAIT_LIMIT);
+        assertThat(primary.state.objectCount()).isZero();
+        assertThat(call(Caller.generated(1, 2).limit(0).call("pot", "p", "add", 1)))
+                .isEqualTo(1L);
+    }
+
+    @Test
+    void aTasksWriteInAnOldLogNeverWaits() {
+        deploy(1);
+        String set = "$tasks/7/level";
+        assertThat(call(Caller.named(set, 1).call("pot", "p", "take"))).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(call(Caller.named(set, 2).call("pot", "p", "add", 1))).isEqualTo(1L);
+    }
+
+    @Test
+    void aWaiterThatWithdrawsBeforeItsOutcomeTakesNothing() {
+        deploy(1);
+        long taker = primary.send(Caller.generated(1, 1).limit(10).call("pot", "p", "take"));
+        settle(1);
+        primary.send(Caller.generated(2, 1).call("pot", "p", "add", 1));
+        byte[] stale = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+        primary.pass(10);
+        primary.state.applyOutcomes(new ByteReader(stale), primary.inbox);
+        settle(1);
+        assertThat(primary.answer(taker)).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(held()).isEqualTo(1L);
+    }
+
+    @Test
+    void aFenceEndsWaitsAndLastsUntilTheNextVersion() {
+        deploy(1);
+        long waiter = primary.send(Caller.generated(2, 1).call("pot", "other", "take"));
+        assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
+        assertThat(states.takeObjections()).containsExactly(new Objection("pot", 1, "dice"));
+        range("$fence", "pot", 1, "dice");
+        deploy(1);
+        assertThat(call(Caller.generated(1, 2).call("pot", "p", "add", 1))).isEqualTo(Status.FAILED);
+        assertThat(primary.answer(waiter)).isEqualTo(Status.FAILED);
+        deploy(2);
+        range("$fence", "pot", 1, "dice");
+        assertThat(held()).isEqualTo(1L);
+    }
+
+    @Test
+    void replicasAgreeWhateverTheCodeDoes() {
+        Replica backup = new Replica(states);
+        deploy(1);
+        backup.send(Caller.logged().call("$range", "0", "deploy", 1, new byte[] {1}, METHODS));
+        CallView dice = Caller.named("ada", 1).call("pot", "p", "dice");
+        List.of(primary, backup).forEach(replica -> replica.send(dice));
+        byte[] outcomes = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+        List.of(primary, backup)
+                .forEach(replica -> replica.state.applyOutcomes(new ByteReader(outcomes), replica.inbox));
+        assertThat(rolls).isEqualTo(3);
+        assertThat(backup.call(dice)).isEqualTo(1L);
+        assertThat(backup.digest()).isEqualTo(primary.digest());
+    }
+
+    @Test
+    void aBuiltInTypeCannotBeReplaced() {
+        assertThat(range("deploy", 1, new byte[0], Map.of("counter", Map.of()))).isEqualTo(Status.BAD_ARGUMENT);
+    }
+
+    @Test
+    void aCallThatAddsMuchWaitsUntilItsGroupIsGrantedRoomAndIsThenCharged() {
+        deploy(1);
+        long swell = primary.send(Caller.generated(1, 1).call("pot", "p", "swell"));
+        long charged = primary.state.charges().total();
+
+        byte[] putOff = primary.state.proposeOutcomes(1, Room.UNLIMITED.withCeiling(charged), () -> {});
+        primary.state.applyOutcomes(new ByteReader(putOff), primary.inbox);
+        assertThat(primary.answer(swell)).isEqualTo(Inbox.WAITING);
+        assertThat(primary.state.charges().putOff()).isGreaterThanOrEqualTo(100_000);
+
+        settle(1);
+        assertThat(primary.answer(swell)).isNull();
+        assertThat(primary.state.charges().total() - charged).isGreaterThanOrEqualTo(100_000);
+    }
+
+    @Test
+    void aSmallCallThatWouldSwellItsObjectPastTheRoomFails() {
+        deploy(1);
+        List<Long> tags = IntStream.range(0, 3)
+                .mapToObj(i -> primary.send(Caller.generated(i, 1).call("pot", "p", "swell")))
+                .toList();
+        long add = primary.send(Caller.generated(3, 1).call("pot", "q", "add", 5));
+
+        byte[] outcomes = primary.state.proposeOutcomes(1, new Room(250_000, 250_000, 250_000, false), () -> {});
+        primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
+
+        assertThat(tags.stream().map(primary::answer)).containsExactly(null, Status.FULL, Status.FULL);
+        assertThat(primary.answer(add)).isEqualTo(5L);
+        assertThat(primary.state.bytes()).isLessThan(150_000);
+    }
+}

@@ -1,0 +1,146 @@
+package io.muster.ext.redis;
+
+import static io.muster.state.Caller.generated;
+import static io.muster.state.Caller.reader;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.muster.ext.Extensions;
+import io.muster.objects.BuiltInTypes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.state.Caller;
+import io.muster.state.GroupStates;
+import io.muster.state.Replica;
+import io.muster.state.api.GroupState;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RedisCallTest {
+    private final Replica group =
+            new Replica(new GroupStates(BuiltInTypes.all(), Replica.FORGET_MILLIS, Extensions.forReplay()));
+    private long sequence;
+
+    @Test
+    void aSecondCopyGetsTheFirstOnesReplies() {
+        CallView call = script(generated(1, 1), false, "SET k 5", "INCR k", "GET k");
+
+        assertThat(replies(group.call(call))).isEqualTo("+OK :6 $1 6");
+        assertThat(replies(group.restored().call(call))).isEqualTo("+OK :6 $1 6");
+        assertThat(group.counter("k")).isEqualTo(6L);
+    }
+
+    @Test
+    void aPeekShowsEveryChangeThoughTheValueIsTheSameAgain() {
+        Object absent = versionOfK(group);
+        run("SET k 5", "DEL k");
+        assertThat(versionOfK(group)).isNotEqualTo(absent);
+
+        run("SET k 5");
+        Object five = versionOfK(group);
+        run("GET k", "SET {k}other 1");
+        assertThat(versionOfK(group)).isEqualTo(five);
+        assertThat(versionOfK(group.restored())).isNotEqualTo(five);
+        run("INCR k", "DECR k");
+        assertThat(versionOfK(group)).isNotEqualTo(five);
+    }
+
+    private static Object versionOfK(Replica replica) {
+        return ((List<?>) replica.call(script(reader(), Peek.METHOD, false, "GET k"))).getFirst();
+    }
+
+    @Test
+    void anOpenSnapshotDoesNotSeeAKeyChangeItsType() {
+        run("HSET k a 1");
+        long before = group.digest();
+        GroupState.Snapshot snapshot = group.state.freeze();
+
+        assertThat(run("HDEL k a", "INCR k", "SET k text", "TYPE k")).isEqualTo(":1 :1 +OK +string");
+
+        assertThat(new Replica(Replica.restore(Replica.drain(snapshot))).digest())
+                .isEqualTo(before);
+    }
+
+    @Test
+    void aFullNodeReadsCountsAndDeletesButLosesNothingToARefusedSet() {
+        run("SET k 5");
+        group.full = true;
+
+        assertThat(group.call(script(generated(2, 1), true, "DEL k", "SET k x")))
+                .isEqualTo(Status.FULL);
+        assertThat(run("SET k x", "INCRBYFLOAT k 0.5", "INCR k", "DEL k", "INCR k"))
+                .matches("-OOM[^-]*-OOM[^-]* :6 :1 -OOM[^-]*");
+    }
+
+    @Test
+    void aCallCannotReachAnotherSlotOrWriteWithoutTheLog() {
+        assertThat(run("SET other 1")).startsWith("-CROSSSLOT");
+        assertThat(group.call(script(reader(), false, "INCR k"))).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(group.call(generated(2, 1).call(RedisScript.TYPE, "k", RedisScript.METHOD, "junk")))
+                .isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(group.state.objectCount()).isZero();
+    }
+
+    @Test
+    void aPipelineStopsAtLongRepliesAndATransactionLeavesOutThoseThatDoNotFit() {
+        run("SET k " + "x".repeat(9 << 20));
+
+        assertThat(((List<?>) group.call(script(reader(), false, "GET k", "GET k"))).getFirst())
+                .isEqualTo(1L);
+        assertThat(run("MGET k k")).startsWith("-ERR the reply is over");
+        assertThat(replies(group.call(script(generated(2, 1), true, "GET k", "GET k", "STRLEN k", "DEL k"))))
+                .matches("\\$9437184 x+ (-NOREPLY the transaction ran[^-:]*){2} :1");
+        assertThat(group.state.objectCount()).isZero();
+    }
+
+    @Test
+    void aStoredListIsNotDecodedToBeRefusedSkippedOrReplaced() {
+        List<?> list = Collections.nCopies(200_000, Map.of("a", 1));
+        group.send(generated(2, 1).call("value", "{k}v", "set", list));
+        group.send(generated(2, 2).call("map", "k", "set", "list", list));
+        group.send(generated(2, 3).call("map", "k", "set", "vector", new long[] {1, 2}));
+        group.send(generated(2, 4).call("map", "k", "set", "word", "w"));
+        ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = thread.getCurrentThreadAllocatedBytes();
+
+        assertThat(run("GET {k}v", "STRLEN {k}v", "HGET k list", "HGETALL k", "HVALS k"))
+                .matches("(-WRONGTYPE[^-]*){5}");
+        assertThat(run("TYPE {k}v", "HEXISTS k list", "HKEYS k")).isEqualTo("+string :1 *3 $4 list $6 vector $4 word");
+        assertThat(run("HSET k list 1", "HDEL k vector", "HGETALL k")).isEqualTo(":0 :1 *4 $4 list $1 1 $4 word $1 w");
+        // Decoding the list once takes about 40 MB.
+        assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(30_000_000);
+    }
+
+    private String run(String... commands) {
+        return replies(group.call(script(generated(1, ++sequence), false, commands)));
+    }
+
+    private static String replies(Object result) {
+        return new String((byte[]) ((List<?>) result).getLast(), UTF_8)
+                .replace("\r\n", " ")
+                .strip();
+    }
+
+    private static CallView script(Caller caller, boolean whole, String... commands) {
+        return script(caller, RedisScript.METHOD, whole, commands);
+    }
+
+    private static CallView script(Caller caller, String method, boolean whole, String... commands) {
+        List<RedisScript.Step> steps = Arrays.stream(commands)
+                .map(line -> Arrays.stream(line.split(" "))
+                        .map(word -> word.getBytes(UTF_8))
+                        .toArray(byte[][]::new))
+                .map(words -> new RedisScript.Step(RedisCommand.named(Scalars.keyword(words[0])), words))
+                .toList();
+        ByteWriter out =
+                new ByteWriter().raw(caller.call(RedisScript.TYPE, "k", method).bytes());
+        new RedisScript(2, whole, steps).write(out);
+        return new CallView().wrap(out.toArray(), 0, out.size());
+    }
+}

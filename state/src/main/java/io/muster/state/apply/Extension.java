@@ -1,0 +1,24 @@
+package io.muster.state.apply;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.MalformedException;
+import io.muster.state.api.Objection;
+import io.muster.state.types.StoredType;
+import java.util.List;
+
+/** What a node adds to all its groups beside their objects' own methods. Every replica must have the same. */
+public interface Extension {
+    Extension NONE = _ -> new CallHook() {};
+
+    /** Called once for each group's state. */
+    CallHook hookInto(Dispatcher group);
+
+    default StoredType readType(ByteReader in) {
+        throw new MalformedException("the snapshot holds a deployed type, which this program cannot read");
+    }
+
+    /** The stored types that have been found not to be deterministic, since this was last asked. */
+    default List<Objection> takeObjections() {
+        return List.of();
+    }
+}

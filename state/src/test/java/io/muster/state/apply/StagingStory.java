@@ -1,0 +1,35 @@
+package io.muster.state.apply;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.state.Caller;
+import io.muster.state.Replica;
+import io.muster.state.core.Slots;
+
+/** The two steps of a task's writes to one object, for tests to take. */
+public abstract class StagingStory {
+    protected static final long BATCH = 77;
+    protected static final String NAME = Replica.nameIn(true, "}odd{");
+    protected static final String SLOT = Integer.toString(Slots.ofName(NAME));
+
+    protected Replica replica = new Replica();
+
+    protected static CallView write(String type, String method, Object... arguments) {
+        return Caller.reader().call(type, NAME, method, arguments);
+    }
+
+    protected Object stage(CallView... writes) {
+        CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, BATCH, 0, new byte[] {'t'}, 1);
+        ByteWriter out = new ByteWriter().raw(head.bytes());
+        for (CallView write : writes) {
+            int begun = Staging.beginWrite(out, false, 0);
+            out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset());
+            out.endSection(begun);
+        }
+        return replica.call(new CallView().wrap(out.array(), 0, out.size()));
+    }
+
+    protected Object apply(Object ticket) {
+        return replica.call(Caller.logged().call("$range", SLOT, Staging.APPLY, BATCH, 0, ticket));
+    }
+}
