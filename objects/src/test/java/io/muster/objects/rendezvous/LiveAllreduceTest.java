@@ -123,7 +123,7 @@ class LiveAllreduceTest {
         for (var mistake : mistakes.entrySet()) {
             Reply early = reduce(3, 0, ++round, 1);
             assertThat(mistake.getValue().apply(round).status()).isEqualTo(Status.BAD_ARGUMENT);
-            mistake.getValue().apply(++round);
+            assertThat(mistake.getValue().apply(++round).status()).isEqualTo(Status.BAD_ARGUMENT);
             allreduce.reload();
             for (Reply reply : List.of(early, reduce(3, 2, round, 1))) {
                 assertThat(reply.status()).isEqualTo(Status.ABORTED);
