@@ -2,6 +2,7 @@ package io.muster.types;
 
 import io.muster.client.types.Contract;
 import io.muster.ext.deployed.Program;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
@@ -230,7 +231,7 @@ public final class CodeProcess implements AutoCloseable {
 
     /** One jar in a release, and a folder or jar for each module in a user's tests. */
     private static String classPath() {
-        return Stream.of(CodeRunner.class, Contract.class, Program.class, Values.class)
+        return Stream.of(CodeRunner.class, Contract.class, Program.class, Refusal.class, Values.class)
                 .map(type -> Objects.requireNonNull(type.getProtectionDomain().getCodeSource())
                         .getLocation())
                 .map(location -> Path.of(URI.create(location.toString())).toString())
