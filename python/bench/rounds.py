@@ -79,8 +79,8 @@ def round_of_tasks(client, options, _worker, vector):
             for place in drawn[number][task.index]:
                 task.map(f"stats-{place}").merge(str(number), vector)
 
-        client.tasks(f"round-{number}", options.workers).run(merge)
-        check(client.map("stats-0").get(str(number)), busiest[number])
+        total = client.tasks(f"round-{number}", options.workers).run(merge, then_get=("stats-0", str(number)))
+        check(total, busiest[number])
 
     return play
 

@@ -58,7 +58,7 @@ class ProgramOrder:
 
     def end_tasks(self, loop: TaskScope, wait: bytes, all_done: bool) -> None:
         """Takes the operation that waits for the whole set."""
-        if loop in self._task_loops:
+        if loop in self._task_loops and self.name is not None:
             (self._positions.waited_for if all_done else self.diverged)(wait)
         self._task_loops.discard(loop)
         _OPEN_LOOPS.discard(loop)
