@@ -53,7 +53,7 @@ of those paths. Those marked * also met the 150 seeds of `SeedsTest`.
 | Two copies of one call are both added * | `Group.areAllNew` does not check that they are | Seed 32, `CombinedCallsTest` |
 | A junction or primary keeps the members but loses their total * | `OpenCall.add` absorbs only a client's own call | Seed 1, four stories, `CombinedRunsTest` |
 | A total points into the read buffer * | `OpenCall.append` does not retain it | At first nothing; now seed 1 and the stories |
-| A resent member "did not happen" * | `PendingCall.mayHaveRun` ignores its combined call | The story of a lost reply and a dropped namespace |
+| A resent member "did not happen" * | `ClientCall.mayHaveRun` ignores its combined call | The story of a lost reply and a dropped namespace |
 | A logged probe is not answered * | `CombinedRuns.apply` returns at once | At first nothing; now `DroppedCombinedCallTest` |
 | Parked members share one number * | `Group.recordMembers` omits `parkNextMember` | At first nothing; now seed 35 |
 | Shared results share one id * | `SharedResults.remember` does not raise it | Seed 2, two stories |

@@ -14,7 +14,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** The calls that a relay has gathered in this turn, by group and kind. */
-public final class CallBatches {
+final class CallBatches {
     private static final int KINDS = 4;
 
     /** Calls this large travel alone, so that the node can keep them out of the way of small ones. */
@@ -28,7 +28,7 @@ public final class CallBatches {
     private final PathCounters counters;
     private int gatheredBytes;
 
-    public CallBatches(int origin, PathCounters counters) {
+    CallBatches(int origin, PathCounters counters) {
         this.counters = counters;
         this.origin = origin;
     }
@@ -37,15 +37,16 @@ public final class CallBatches {
         return gatheredBytes;
     }
 
-    public void add(PendingCall call, boolean again) {
+    void add(Total total, boolean again) {
+        gatheredBytes += total.length;
+        counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
+        Envelopes.Kind kind = total.goesApart ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;
+        sections.add(new CallSection(total.group, kind, total.bytes, total.offset, total.length));
+    }
+
+    void add(ClientCall call, boolean again) {
         gatheredBytes += call.length;
-        if (call.form == PendingCall.Form.COMBINED) {
-            counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
-            Envelopes.Kind kind = call.goesApart ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;
-            sections.add(new CallSection(call.group, kind, call.bytes, call.offset, call.length));
-            return;
-        }
-        Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.form == PendingCall.Form.MEMBER);
+        Envelopes.Kind kind = Envelopes.Kind.of(call.isRead, again || call.isMember());
         if (call.length >= LARGE_CALL_BYTES) {
             EnvelopeWriter alone = new EnvelopeWriter(Envelopes.HEADER_BYTES + call.length);
             alone.addWhole(call.from(origin, call.length));
@@ -60,7 +61,7 @@ public final class CallBatches {
             open.put(key, run);
             openKeys.add(key);
         }
-        if (call.form == PendingCall.Form.MEMBER) {
+        if (call.isMember()) {
             counters.count(PathEvent.MEMBERS_PROBED);
             EnvelopeWriter member = new EnvelopeWriter(0);
             member.addWhole(call.from(origin, call.length));
@@ -73,7 +74,7 @@ public final class CallBatches {
     }
 
     /** Everything gathered, as {@link RelayNode#forward} takes it. */
-    public List<CallSection> take() {
+    List<CallSection> take() {
         for (int i = 0; i < openKeys.size(); i++) {
             int key = openKeys.getInt(i);
             EnvelopeWriter run = open.remove(key);

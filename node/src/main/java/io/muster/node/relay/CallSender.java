@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.status.PathCounters;
 import io.muster.state.apply.WaitLeases;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -10,7 +9,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -87,7 +85,7 @@ final class CallSender {
             call.deferred = urgent = true;
             call.resendAt = 0;
         } else {
-            send(call, mayHaveRecord && call.form == PendingCall.Form.WHOLE);
+            send(call, mayHaveRecord);
         }
     }
 
@@ -100,7 +98,7 @@ final class CallSender {
     }
 
     /** The total was in a sum that could not run. If it may be at fault it goes alone, or the next sum would be spoiled too. */
-    void onSumSpoiled(PendingCall total, boolean mayBeAtFault) {
+    void onSumSpoiled(Total total, boolean mayBeAtFault) {
         total.goesApart |= mayBeAtFault;
         send(total, true);
     }
@@ -170,8 +168,8 @@ final class CallSender {
     private void send(PendingCall call, boolean again) {
         call.group = groupOf(call.slot);
         call.deferred = false;
-        if (call.awaitsCombinedCall()) {
-            // The combined call is sent for it. If that has to go again, this call looks after its own answer later.
+        if (call.awaitsTotal()) {
+            // The total is sent for it. If that has to go again, this call looks after its own answer later.
             call.resendAt = home.nowMillis() + (again ? SLOW_MILLIS : call.resendEveryMillis);
             return;
         }
@@ -179,7 +177,11 @@ final class CallSender {
         if (again) {
             call.noteResent();
         }
-        batches.add(call, again);
+        if (call instanceof ClientCall clientCall) {
+            batches.add(clientCall, again);
+        } else {
+            batches.add((Total) call, again);
+        }
         if (batches.gatheredBytes() >= FORWARD_BYTES) {
             flush();
         }
@@ -187,7 +189,7 @@ final class CallSender {
 
     /** A second copy spoils the sum that its first is in, so a primary that is only slow must not get one from every node. */
     private static boolean isLargeTotal(PendingCall call) {
-        return call.form == PendingCall.Form.COMBINED && call.length >= LARGE_TOTAL_BYTES;
+        return call instanceof Total && call.length >= LARGE_TOTAL_BYTES;
     }
 
     private static long millisForBytes(PendingCall call) {
@@ -220,7 +222,7 @@ final class CallSender {
             }
             resendIfDue(call);
             if (now - call.receivedAt >= STALLED_MILLIS + millisForBytes(call)
-                    && (call.slot >= 0 || call.partsLeft > 0)) {
+                    && (call.slot >= 0 || (call instanceof Chain chain && chain.partsLeft > 0))) {
                 waiting.park(call);
             }
         });
@@ -232,19 +234,20 @@ final class CallSender {
     }
 
     private boolean resendIfDue(PendingCall call) {
-        Session session = Objects.requireNonNull(call.session);
+        ClientCall own = call instanceof ClientCall clientCall ? clientCall : null;
         long now = home.nowMillis();
-        if (call.slot < 0 || (call.leaseHolder != 0 && session.isSilent(now))) {
+        if (call.slot < 0
+                || (own != null && own.leaseHolder != 0 && own.session().isSilent(now))) {
             return false; // It has no group, or a copy would renew its lease.
         }
         // A wait has no result to fetch, and must not use up the turns of the calls that do.
         boolean mayHaveResult = call.deferred || call.share != Share.WAITING;
-        boolean due = now >= call.resendAt && (!mayHaveResult || mayRefetch(session));
+        boolean due = now >= call.resendAt && (own == null || !mayHaveResult || mayRefetch(own.session()));
         urgent |= call.deferred;
-        if (!due && !renewsLease(call, now)) {
+        if (!due && (own == null || !renewsLease(own, now))) {
             return false;
         }
-        if (!call.deferred && !call.awaitsCombinedCall()) {
+        if (!call.deferred && !call.awaitsTotal()) {
             call.resendEveryMillis = Math.min(call.resendEveryMillis * 2, LAST_RESEND_MILLIS);
         }
         send(call, true);
@@ -252,7 +255,7 @@ final class CallSender {
     }
 
     /** One copy of any of a client's leased calls renews all that it has in the group. */
-    private boolean renewsLease(PendingCall call, long now) {
+    private boolean renewsLease(ClientCall call, long now) {
         return call.leaseHolder != 0
                 && !call.deferred
                 && now - call.receivedAt >= WaitLeases.RENEW_EVERY_MILLIS

@@ -2,15 +2,6 @@ package io.muster.node.relay;
 
 /** A client's connection, as its relay sees it. Used on the relay's thread. */
 public interface Connection {
-    /** For calls that a relay makes itself. */
-    Connection NONE = new Connection() {
-        @Override
-        public void send(byte[] frames, int length) {}
-
-        @Override
-        public void close() {}
-    };
-
     /** Sends whole frames without blocking. The bytes are copied before this returns. */
     void send(byte[] frames, int length);
 

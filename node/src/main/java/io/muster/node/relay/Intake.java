@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Limits;
@@ -76,7 +75,7 @@ final class Intake {
             share = Share.RESERVE; // An operator needs the node's own answers most when all else is stuck.
         }
         if (share != null) {
-            relay.onCall(session, share, requestId, chained, bytes, offset, length, owned);
+            relay.runner.accept(session, share, requestId, chained, bytes, offset, length, owned);
             endGrantIfUsed(session, share);
             return;
         }
@@ -194,7 +193,7 @@ final class Intake {
     private void admitHeld(Session session, Share share) {
         Queue<Incoming> calls = heldBy(session);
         Incoming call = calls.remove();
-        relay.onCall(session, share, call.requestId, call.chained, call.bytes, call.offset, call.length, true);
+        relay.runner.accept(session, share, call.requestId, call.chained, call.bytes, call.offset, call.length, true);
         endGrantIfUsed(session, share);
         if (session.isClosed()) {
             return;

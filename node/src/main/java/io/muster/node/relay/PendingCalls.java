@@ -17,35 +17,34 @@ final class PendingCalls {
     private static final int PLACE_BITS = Long.numberOfTrailingZeros(Envelopes.ASKS_IF_PARKED);
     private static final int MAX_CALLS = 1 << PLACE_BITS;
 
-    /** Free places beyond these keep no object, which no budget would count. */
-    private static final int REUSED_PLACES = 8192;
+    /** Of each kind. No budget counts them. */
+    private static final int SPARE_CALLS = 8192;
 
     private final ArrayList<@Nullable PendingCall> places = new ArrayList<>();
-    private final IntArrayList free = new IntArrayList();
+
+    /** A free place keeps its object for the next call of that kind, so the table itself is rarely written to. */
+    private final IntArrayList spareCalls = new IntArrayList();
+
+    private final IntArrayList spareChains = new IntArrayList();
+    private final IntArrayList empty = new IntArrayList();
+
     /** So that a walk does not visit the many places that one burst left empty. */
     private final BitSet underWay = new BitSet();
 
     private final BitSet waiting = new BitSet();
     private final RelayBudget budget;
-    private final Consumer<PendingCall> onRemoved;
+    private final Consumer<ClientCall> onRemoved;
     private long serial;
     private long reserveBytes;
     private long commonBytes;
+    private int size;
     private int waitingCount;
 
     /** Keeps the compiler from dropping the loads. */
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    enum Share {
-        /** For small calls of clients that have few under way, whom the greedy must not crowd out. */
-        RESERVE,
-        COMMON,
-        BULK,
-        WAITING
-    }
-
-    PendingCalls(RelayBudget budget, RandomGenerator random, Consumer<PendingCall> onRemoved) {
+    PendingCalls(RelayBudget budget, RandomGenerator random, Consumer<ClientCall> onRemoved) {
         this.onRemoved = onRemoved;
         this.budget = budget;
         budget.addRelay();
@@ -57,7 +56,7 @@ final class PendingCalls {
     }
 
     int size() {
-        return places.size() - free.size();
+        return size;
     }
 
     int waitingCount() {
@@ -67,7 +66,7 @@ final class PendingCalls {
     /** The share with room for one more call that is not bulk. */
     @Nullable
     Share shareWithRoom(boolean mayUseReserve) {
-        if (size() >= MAX_CALLS) {
+        if (places.size() - empty.size() >= MAX_CALLS) {
             return null;
         }
         long limit = budget.bytesPerRelay();
@@ -83,20 +82,30 @@ final class PendingCalls {
     }
 
     /** Give it its bytes, and then {@link #charge} it. */
-    PendingCall add(Session session, Share share) {
-        if (free.isEmpty()) {
-            free.add(places.size());
+    ClientCall addCall(Share share) {
+        return spareCalls.isEmpty() ? add(new ClientCall(), share) : (ClientCall) occupy(spareCalls.popInt(), share);
+    }
+
+    Chain addChain(Share share) {
+        return spareChains.isEmpty() ? add(new Chain(), share) : (Chain) occupy(spareChains.popInt(), share);
+    }
+
+    <T extends PendingCall> T add(T call, Share share) {
+        if (empty.isEmpty()) {
+            empty.add(places.size());
             places.add(null);
         }
-        int place = free.popInt();
-        PendingCall call = places.get(place);
-        if (call == null) {
-            call = new PendingCall();
-            places.set(place, call);
-        }
+        int place = empty.popInt();
+        places.set(place, call);
+        occupy(place, share);
+        return call;
+    }
+
+    private PendingCall occupy(int place, Share share) {
+        PendingCall call = Objects.requireNonNull(places.get(place));
+        size++;
         underWay.set(place);
         call.tag = place;
-        call.session = session;
         call.share = Share.COMMON;
         call.chargedBytes = 0;
         move(call, share);
@@ -130,7 +139,7 @@ final class PendingCalls {
     PendingCall find(long tag) {
         int place = placeOf(tag);
         PendingCall call = place < places.size() ? places.get(place) : null;
-        return call != null && call.tag == tag && call.session != null ? call : null;
+        return call != null && call.tag == tag ? call : null;
     }
 
     /** Thousands of connections take turns, so each call has left the cache. Fetched together, their misses overlap. */
@@ -150,14 +159,13 @@ final class PendingCalls {
 
     /** The chain of which the call is a part, unless that has ended. */
     @Nullable
-    PendingCall chainOf(PendingCall call) {
-        return call.isPart() ? find(call.chainTag) : null;
+    Chain chainOf(ClientCall call) {
+        return call.isPart() && find(call.chainTag) instanceof Chain chain ? chain : null;
     }
 
-    boolean isAbandoned(PendingCall call) {
-        return call.isPart()
-                ? chainOf(call) == null
-                : Objects.requireNonNull(call.session).isClosed();
+    boolean isAbandoned(PendingCall found) {
+        return found instanceof ClientCall call
+                && (call.isPart() ? chainOf(call) == null : call.session().isClosed());
     }
 
     void remove(PendingCall call) {
@@ -169,11 +177,18 @@ final class PendingCalls {
         } else {
             underWay.clear(place);
         }
-        onRemoved.accept(call);
+        size--;
+        call.tag = ~place; // No tag that leads to this place matches it.
+        if (call instanceof ClientCall own) {
+            onRemoved.accept(own);
+        }
         call.release();
-        free.add(place);
-        if (place >= REUSED_PLACES) {
+        IntArrayList spare = call instanceof Chain ? spareChains : spareCalls;
+        if (call instanceof Total || spare.size() >= SPARE_CALLS) {
             places.set(place, null);
+            empty.add(place);
+        } else {
+            spare.add(place);
         }
     }
 
@@ -195,11 +210,13 @@ final class PendingCalls {
 
     /** Gives back what a burst took. */
     void shrinkIfIdle() {
-        if (isEmpty() && places.size() > 2 * REUSED_PLACES) {
+        if (isEmpty() && places.size() > 3 * SPARE_CALLS) {
             places.clear();
             places.trimToSize();
-            free.clear();
-            free.trim();
+            spareCalls.clear();
+            spareChains.clear();
+            empty.clear();
+            empty.trim();
         }
     }
 

@@ -1,13 +1,11 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.HomeCombiner;
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteReader;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -176,9 +174,9 @@ public final class Relay {
     /** This node cannot reach the group, though another might. */
     public void moveOnFrom(int group, long olderThanMillis) {
         long before = home.nowMillis() - olderThanMillis;
-        Consumer<PendingCall> moveIfStuck = call -> {
-            if (call.group == group && call.receivedAt <= before) {
-                sessions.tellToMoveOn(Objects.requireNonNull(call.session));
+        Consumer<PendingCall> moveIfStuck = found -> {
+            if (found instanceof ClientCall call && call.group == group && call.receivedAt <= before) {
+                sessions.tellToMoveOn(call.session());
             }
         };
         pending.forEachUnderWay(moveIfStuck);
@@ -198,30 +196,8 @@ public final class Relay {
         handedBack.forget(session);
     }
 
-    /** Takes a call for which the share has room. An array that is {@code owned} is kept rather than copied. */
-    void onCall(
-            Session session,
-            Share share,
-            long requestId,
-            boolean chained,
-            byte[] bytes,
-            int offset,
-            int length,
-            boolean owned) {
+    void countCall(Session session) {
         writes.countCall();
         loneCaller.onCall(session.hasOneCall() ? session.number : LoneCaller.SEVERAL, home.nowMillis());
-        byte[] refusal = chained ? Admission.chainRefusal(reader.wrap(bytes, offset, length)) : null;
-        if (refusal != null) {
-            session.turnBack(requestId, refusal);
-        } else if (share != Share.RESERVE
-                && session.largeResultBytes > 0
-                && !session.hasRoomFor(session.largeResultBytes)) {
-            budget.countHeldBack();
-            session.turnBack(requestId, Admission.BUSY);
-        } else {
-            PendingCall call = pending.add(session, share);
-            call.receive(requestId, chained, bytes, offset, length, owned);
-            runner.beginNext(call);
-        }
     }
 }

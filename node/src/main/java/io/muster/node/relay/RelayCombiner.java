@@ -2,13 +2,13 @@ package io.muster.node.relay;
 
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -24,7 +24,6 @@ final class RelayCombiner {
 
     private final Relay relay;
     private final HomeCombiner.Port port;
-    private final Session session;
 
     private final Deque<Sent> sent = new ArrayDeque<>();
     private long bytesInWindow;
@@ -34,11 +33,11 @@ final class RelayCombiner {
     RelayCombiner(Relay relay, HomeCombiner.Port port) {
         this.relay = relay;
         this.port = port;
-        session = relay.openTrusted(Connection.NONE, Role.NODE);
     }
 
     /** Makes a member of the call that the view is on, if it can be one. Its tag and fingerprint must be set. */
-    boolean combines(PendingCall call, CallView view, Session client) {
+    boolean combines(ClientCall call, CallView view) {
+        Session client = call.session();
         // A trusted connection's owner does not send calls again.
         Partial partial = client.isTrusted() ? null : HomeCombiner.partialOf(view);
         if (partial == null) {
@@ -77,12 +76,24 @@ final class RelayCombiner {
         return sent.isEmpty() && port.isEmpty();
     }
 
-    /** The group has applied the call or told its members what to do. */
-    void onSettled(PendingCall call) {
-        if (!call.mayHaveRun) {
-            port.observeRoundTrip(call.meterNote);
+    void onReply(Total total, Status status) {
+        if (status == Status.RESEND || status == Status.RESEND_ALONE) {
+            relay.sender.onSumSpoiled(total, status == Status.RESEND_ALONE);
+        } else if (status == Status.PARKED) {
+            relay.sender.onParked(total);
+        } else if (status.outcome() != Status.Outcome.SEND_AGAIN) {
+            onSettled(total);
+        } else if (status != Status.REPEATED) {
+            relay.sender.defer(total);
         }
-        relay.pending.remove(call);
+    }
+
+    /** The group has applied the total or told its members what to do. */
+    private void onSettled(Total total) {
+        if (!total.wasResent()) {
+            port.observeRoundTrip(total.sentAtNanos);
+        }
+        relay.pending.remove(total);
     }
 
     /** Calls go on combining while much is on its way. What is sent for lack of memory is charged to the relay, which then stops reading. */
@@ -92,19 +103,20 @@ final class RelayCombiner {
 
     private void send(OpenCall combined, long now) {
         int bytes = combined.bytes() + SENDER_AND_HEADER_BYTES;
-        PendingCall call = relay.pending.add(session, bytes >= relay.budget.bulkCallBytes ? Share.BULK : Share.COMMON);
+        Total call =
+                relay.pending.add(new Total(combined), bytes >= relay.budget.bulkCallBytes ? Share.BULK : Share.COMMON);
         relay.pending.tag(call, false);
         combined.sendFrom(relay.origin, call.tag);
         ByteWriter out = new ByteWriter(bytes);
         int begun = Envelopes.beginCombined(out, combined.share());
         combined.take(out);
         Envelopes.end(out, begun);
-        call.becomeCombined(combined, out);
+        call.hold(out);
         if (out.size() > CombinedView.MAX_BYTES) {
             relay.pending.remove(call); // Its members find no record, and in the end travel alone.
             return;
         }
-        call.meterNote = port.nanos();
+        call.sentAtNanos = port.nanos();
         relay.pending.charge(call, call.share);
         relay.sender.start(call, false);
         sent.add(new Sent(combined, out.size(), now));

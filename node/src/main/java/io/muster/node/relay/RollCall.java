@@ -34,23 +34,23 @@ final class RollCall {
 
     /** The cohort to hold the totals of the chain's next step for, if it is the last step with totals before an arrival. */
     @Nullable
-    Cohort cohortAhead(PendingCall chain, Session session) {
-        return chain.hasNext() && session.places.count > 0 && !chain.countedBack && leadsToArrival(chain)
-                ? session.places.cohort
+    Cohort cohortAhead(Chain chain) {
+        Places places = chain.session().places;
+        return chain.hasNext() && places.count > 0 && !chain.countedBack && leadsToArrival(chain)
+                ? places.cohort
                 : null;
     }
 
     /** The same for a call that is itself an arrival. */
     @Nullable
-    Cohort cohortOf(PendingCall call, CallView arrival, Session session) {
-        return session.places.count > 0 && !call.countedBack && Rendezvous.isPatient(arrival)
-                ? session.places.cohort
-                : null;
+    Cohort cohortOf(ClientCall call, CallView arrival) {
+        Places places = call.session().places;
+        return places.count > 0 && !call.countedBack && Rendezvous.isPatient(arrival) ? places.cohort : null;
     }
 
     /** The worker has added all that it will before it waits. */
-    void countBack(PendingCall call, Session session) {
-        Places places = session.places;
+    void countBack(ClientCall call) {
+        Places places = call.session().places;
         if (!call.countedBack && places.cohort != null && places.count > 0) {
             places.count--;
             cohorts.countBack(places.cohort, 1);
@@ -58,12 +58,13 @@ final class RollCall {
         call.countedBack = true;
     }
 
-    void onArrival(PendingCall call, CallView arrival, Session session) {
-        countBack(call, session);
-        call.waitsWith = cohorts.join(arrival, call.slot, session.places.cohort);
+    void onArrival(ClientCall call, CallView arrival) {
+        countBack(call);
+        call.waitsWith = cohorts.join(arrival, call.slot, call.session().places.cohort);
     }
 
-    void onReleased(PendingCall call, Cohort cohort, Session session) {
+    void onReleased(ClientCall call, Cohort cohort) {
+        Session session = call.session();
         call.waitsWith = null;
         call.countedBack = false;
         cohorts.onReleased(cohort);
@@ -78,7 +79,7 @@ final class RollCall {
     }
 
     /** The call has ended, perhaps in a wait that released nobody. */
-    void onRemoved(PendingCall call) {
+    void onRemoved(ClientCall call) {
         if (call.waitsWith != null) {
             cohorts.countBack(call.waitsWith, 1);
             call.waitsWith = null;
@@ -94,10 +95,10 @@ final class RollCall {
         }
     }
 
-    private boolean leadsToArrival(PendingCall chain) {
+    private boolean leadsToArrival(Chain chain) {
         chain.wrapRest(rest);
         try {
-            for (boolean beside = chain.runsBesideNext; beside; ) {
+            for (boolean beside = chain.runsBesideNext(); beside; ) {
                 int length = rest.i32();
                 rest.skip(length & ~Frames.BESIDE_NEXT);
                 beside = (length & Frames.BESIDE_NEXT) != 0;

@@ -186,13 +186,14 @@ public final class Session {
         send(writeReply(buffer(), requestId, result, 0, result.length));
     }
 
-    void reply(PendingCall call, byte[] bytes, int offset, int length) {
+    void reply(ClientCall call, byte[] bytes, int offset, int length) {
         answered();
-        send(writeReply(withHeldReplies(call), call.requestId, bytes, offset, length));
+        ByteWriter out = call instanceof Chain chain ? withHeldReplies(chain) : buffer();
+        send(writeReply(out, call.requestId, bytes, offset, length));
     }
 
     /** For a call of a chain that goes on. Small replies wait, to share a write with the last. */
-    void holdReply(PendingCall chain, byte[] bytes, int offset, int length) {
+    void holdReply(Chain chain, byte[] bytes, int offset, int length) {
         if (chain.heldReplies.size() + length <= HELD_BYTES) {
             writeReply(chain.heldReplies, chain.requestId, bytes, offset, length);
         } else {
@@ -201,7 +202,7 @@ public final class Session {
     }
 
     /** The same for one of the calls that a chain runs side by side. */
-    void holdPart(PendingCall chain, int index, byte[] bytes, int offset, int length) {
+    void holdPart(Chain chain, int index, byte[] bytes, int offset, int length) {
         boolean held = chain.heldReplies.size() + length <= HELD_BYTES;
         ByteWriter out = held ? chain.heldReplies : withHeldReplies(chain);
         int begun = Frames.begin(out, Frames.PART);
@@ -211,23 +212,20 @@ public final class Session {
         }
     }
 
-    void endWithHeldReplies(PendingCall chain) {
+    void endWithHeldReplies(Chain chain) {
         answered();
         sendHeldReplies(chain);
     }
 
-    void sendHeldReplies(PendingCall call) {
-        if (!call.heldReplies.isEmpty()) {
-            send(withHeldReplies(call));
+    void sendHeldReplies(Chain chain) {
+        if (!chain.heldReplies.isEmpty()) {
+            send(withHeldReplies(chain));
         }
     }
 
-    private ByteWriter withHeldReplies(PendingCall call) {
-        ByteWriter out = buffer();
-        if (call.chained) {
-            out.raw(call.heldReplies.array(), 0, call.heldReplies.size());
-            call.heldReplies.clear();
-        }
+    private ByteWriter withHeldReplies(Chain chain) {
+        ByteWriter out = buffer().raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
+        chain.heldReplies.clear();
         return out;
     }
 
@@ -279,9 +277,9 @@ public final class Session {
     }
 
     /** Makes one of the node's own calls, whose bytes are kept. */
-    void make(PendingCalls.Share share, ByteWriter call) {
+    void make(Share share, ByteWriter call) {
         unanswered++;
-        relay.onCall(this, share, 0, false, call.array(), 0, call.size(), true);
+        relay.runner.accept(this, share, 0, false, call.array(), 0, call.size(), true);
     }
 
     void onStuck() {

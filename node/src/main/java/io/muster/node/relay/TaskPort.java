@@ -1,6 +1,5 @@
 package io.muster.node.relay;
 
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatcherPort;
 import io.muster.objects.values.CommonResults;
@@ -14,7 +13,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,13 +43,13 @@ final class TaskPort implements BatcherPort {
     }
 
     /** Takes the call that the view is on, if it is for a batcher. It then waits without its bytes. */
-    boolean takes(PendingCall call, CallView view, Session session) {
+    boolean takes(ClientCall call, CallView view) {
+        Session session = call.session();
         if (session.role().isNode() || !AttemptBatchers.takes(view)) {
             return false;
         }
         batchers.accept(view, this, call.tag, session::isClosed);
-        call.slot = call.group = -1;
-        call.receivedAt = relay.home.nowMillis();
+        call.stayHome(relay.home.nowMillis());
         call.dropCurrent();
         relay.pending.charge(call, Share.WAITING);
         return true;
@@ -66,12 +64,11 @@ final class TaskPort implements BatcherPort {
 
     /** A large answer in a list is a final read, which a client that is behind with its reading makes by itself. */
     private void send(Outcome answer) {
-        PendingCall call = relay.pending.find(answer.tag);
         byte[] result = answer.result;
-        boolean leftOut = call != null
-                && result.length >= PendingCall.SMALL_BYTES
+        boolean leftOut = result.length >= PendingCall.SMALL_BYTES
                 && result[1] == Values.LIST
-                && !Objects.requireNonNull(call.session).hasRoomFor(result.length);
+                && relay.pending.find(answer.tag) instanceof ClientCall call
+                && !call.session().hasRoomFor(result.length);
         relay.runner.onBatcherAnswer(answer.tag, leftOut ? CommonResults.NULL : result);
     }
 
@@ -123,9 +120,8 @@ final class TaskPort implements BatcherPort {
 
     @Override
     public void moveOn(long tag) {
-        PendingCall call = relay.pending.find(tag);
-        if (call != null) {
-            relay.sessions.tellToMoveOn(Objects.requireNonNull(call.session));
+        if (relay.pending.find(tag) instanceof ClientCall call) {
+            relay.sessions.tellToMoveOn(call.session());
         }
     }
 

@@ -1,10 +1,8 @@
 package io.muster.node.relay;
 
-import io.muster.node.relay.PendingCalls.Share;
 import io.muster.node.relay.RelayBudget.Fill;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -37,37 +35,48 @@ final class WaitingCalls {
 
     /** Moves a call to the waiting share, whole or without the rest of its chain, or else hands it back to its client. */
     void park(PendingCall call) {
-        Session session = call.session;
-        if (session == null || call.share == Share.WAITING) {
+        if (call.share == Share.WAITING) {
             return;
         }
-        call.trim();
-        // A trusted connection has one call, whose bytes its owner holds and counts too.
-        if (!hasRoomFor(call) && (!session.isTrusted() || call.form == PendingCall.Form.COMBINED)) {
+        if (call instanceof ClientCall own) {
+            own.trim();
+        }
+        if (!hasRoomFor(call) && !isTrusted(call)) {
             if (!pending.isCrowded()) {
                 pending.charge(call, call.share);
                 return;
             }
-            call.dropLaterCalls();
+            if (call instanceof Chain chain) {
+                chain.dropLaterCalls();
+            }
             if (!hasRoomFor(call)) {
-                handBack(call, session);
+                handBack(call);
                 return;
             }
         }
         pending.charge(call, Share.WAITING);
     }
 
-    /** A part takes its chain with it. The members of a combined call find out for themselves that it has gone. */
-    private void handBack(PendingCall call, Session session) {
-        PendingCall whole = call.isPart() ? pending.chainOf(call) : call;
-        if (whole != null && call.form != PendingCall.Form.COMBINED) {
-            session.sendHeldReplies(whole);
-            handedBack.add(session, whole.requestId);
-        }
-        if (whole != null && whole != call) {
-            pending.remove(whole);
+    /** A part takes its chain with it. The members of a total find out for themselves that it has gone. */
+    private void handBack(PendingCall call) {
+        if (call instanceof ClientCall own) {
+            Chain chain = own instanceof Chain itself ? itself : pending.chainOf(own);
+            if (chain != null) {
+                own.session().sendHeldReplies(chain);
+            }
+            if (chain != null || !own.isPart()) {
+                handedBack.add(own.session(), own.requestId);
+            }
+            if (chain != null && own.isPart()) {
+                pending.remove(chain);
+            }
         }
         pending.remove(call);
+    }
+
+    /** A trusted connection has one call, whose bytes its owner holds and counts too. */
+    private static boolean isTrusted(PendingCall call) {
+        return call instanceof ClientCall own && own.session().isTrusted();
     }
 
     /** Resends those of the next slice that are due, and adds the groups that calls wait on. */
@@ -100,7 +109,7 @@ final class WaitingCalls {
             if (pending.isAbandoned(call)) {
                 pending.remove(call);
             } else if (mustMakeWay(call)) {
-                handBack(call, Objects.requireNonNull(call.session));
+                handBack(call);
             } else if (call.slot >= 0) {
                 resentBytes += resendIfDue.test(call) ? call.length : 0;
                 groupsOfThisSweep.add(call.group);
@@ -111,8 +120,7 @@ final class WaitingCalls {
 
     /** One call takes the room of twenty request ids, so as those pile up, calls are turned into more of them. */
     private boolean mustMakeWay(PendingCall call) {
-        return !budget.hasRoomToWait(0, Fill.SMALL_CALLS)
-                && !Objects.requireNonNull(call.session).isTrusted();
+        return !budget.hasRoomToWait(0, Fill.SMALL_CALLS) && call instanceof ClientCall && !isTrusted(call);
     }
 
     private void endSweep() {

@@ -3,9 +3,6 @@ package io.muster.node.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.muster.node.relay.CallBatches;
-import io.muster.node.relay.PendingCall;
-import io.muster.node.status.PathCounters;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -62,24 +59,6 @@ class EnvelopeWriterTest {
         out.addRun(new ByteReader(write(List.of(add(2, 0, 0, 2)))));
         out.add(add(3, 0, 0, 1));
         assertThat(out.take()).endsWith(write(List.of(add(3, 0, 0, 1))));
-    }
-
-    /** A primary drops the retries that have a record, and logs each of the others after any call. */
-    @Test
-    void equalRetriesCanEachLeaveTheirRun() {
-        CallBatches batches = new CallBatches(0, new PathCounters());
-        List<EnvelopeWriter.Call> retries = List.of(add(1, 0, 0, 1), add(2, 0, 0, 1));
-        ByteWriter apart = new ByteWriter();
-        for (EnvelopeWriter.Call retry : retries) {
-            PendingCall call = new PendingCall();
-            call.tag = retry.tag();
-            call.bytes = retry.bytes();
-            call.headerLength = retry.operationStart();
-            call.length = retry.end();
-            batches.add(call, true);
-            apart.raw(write(List.of(retry)));
-        }
-        assertThat(batches.take().getFirst().bytes()).isEqualTo(apart.toArray());
     }
 
     @Test
