@@ -25,6 +25,7 @@ public final class History {
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
     private long clock;
+    private long roomRanShortAt = ObservedCall.NEVER;
 
     private static final class Namespace {
         /** By identity. */
@@ -77,16 +78,21 @@ public final class History {
         namespace.dropConfirmed = Math.min(namespace.dropConfirmed, ++clock);
     }
 
+    /** Some group has had little room, so that from now on an allreduce may do what no caller is told of. */
+    public void roomRanShort() {
+        roomRanShortAt = Math.min(roomRanShortAt, clock);
+    }
+
     private Namespace namespace(long generation) {
         return namespaces.computeIfAbsent(generation, _ -> new Namespace());
     }
 
     /** Throws a {@link Violation} unless the history keeps every promise. */
     public void check() {
-        namespaces.values().forEach(History::check);
+        namespaces.values().forEach(this::check);
     }
 
-    private static void check(Namespace namespace) {
+    private void check(Namespace namespace) {
         long end = latestEnd(namespace);
         Map<String, List<ObservedCall>> byObject = new TreeMap<>();
         for (var attempts : namespace.calls.entrySet()) {
@@ -97,10 +103,36 @@ public final class History {
             } else if (call != null && call.result() != null) {
                 throw new Violation("ran although its namespace was gone by " + end + ": " + call);
             }
+            for (ObservedCall effect : effectsOfShortage(attempts.getValue(), call)) {
+                byObject.computeIfAbsent(effect.request().name(), _ -> new ArrayList<>())
+                        .add(effect);
+            }
         }
         byObject.values()
                 .forEach(calls -> Linearizability.check(
                         Model.of(calls.getFirst().request().type()), calls));
+    }
+
+    /**
+     * A contribution may have been refused, which fails its round, unless the object itself answered it. And the round
+     * that it ended may have pushed out an older one.
+     */
+    private List<ObservedCall> effectsOfShortage(List<Attempt> attempts, @Nullable ObservedCall call) {
+        Attempt first = attempts.getFirst();
+        if (roomRanShortAt == ObservedCall.NEVER
+                || !first.request.isContribution()
+                || attempts.stream().allMatch(attempt -> attempt.ended(Status.NOT_SENT))) {
+            return List.of();
+        }
+        List<ModelRequest> effects = new ArrayList<>();
+        effects.add(ModelRequest.of(first.request.type(), first.request.name(), "forget"));
+        if (attempts.getLast().ended(Status.FULL) || (call != null && call.result() == null)) {
+            effects.add(first.request.noticeOfRefusal());
+        }
+        long from = Math.max(first.sent, roomRanShortAt);
+        return effects.stream()
+                .map(effect -> new ObservedCall(first.caller, effect, from, ObservedCall.NEVER, null))
+                .toList();
     }
 
     /** The last instant at which the namespace can have ended. If any instant explains the history, this one does. */
@@ -119,14 +151,12 @@ public final class History {
         return end;
     }
 
-    /** Null if every attempt was turned away, so that the call must have had no effect. Only an allreduce may notice. */
+    /** Null if every attempt was turned away, so that the call must have had no effect. */
     private static @Nullable ObservedCall asOneCall(List<Attempt> all) {
         List<Attempt> attempts =
                 all.stream().filter(attempt -> !attempt.wasTurnedAway()).toList();
         if (attempts.isEmpty()) {
-            Attempt last = all.getLast();
-            ModelRequest notice = last.ended(Status.FULL) ? last.request.noticeOfRefusal() : null;
-            return notice == null ? null : new ObservedCall(last.caller, notice, last.sent, ObservedCall.NEVER, null);
+            return null;
         }
         Attempt first = attempts.getFirst();
         List<Attempt> answered = attempts.stream()

@@ -37,6 +37,9 @@ final class WatchedStates implements GroupState.Factory {
             "settle",
             Moment.BATCH_IN_DOUBT);
 
+    /** More than all the totals of a simulated allreduce take. */
+    private static final long AMPLE_BYTES = 256 << 10;
+
     private final GroupState.Factory states;
     private final Machine machine;
     private final History history;
@@ -296,6 +299,9 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void allow(@Nullable Room room) {
+            if (room != null && (room.isFull() || room.forData() < AMPLE_BYTES)) {
+                history.roomRanShort();
+            }
             state.allow(room);
         }
 

@@ -9,12 +9,16 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Sums and allgathers of vectors of longs, in fewer rounds than an allreduce keeps.
+ * Sums and allgathers of vectors of longs, in fewer rounds than an allreduce keeps while it has room.
  *
  * @param awaited the round that each waiter waits for
+ * @param forgottenBelow a round below this that is not listed is too old
  */
-record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> awaited) implements Model {
-    static final AllreduceModel UNUSED = new AllreduceModel(new TreeMap<>(), new TreeMap<>());
+record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> awaited, long forgottenBelow)
+        implements Model {
+    static final AllreduceModel UNUSED = new AllreduceModel(new TreeMap<>(), new TreeMap<>(), 0);
+
+    private static final int ALWAYS_KEPT = 2;
 
     /** The length is that of the vectors to be summed, or {@link #GATHERED}. */
     record Round(long parties, int length, SortedMap<Long, Vector> vectors, boolean failed) {
@@ -49,7 +53,12 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
     public Model run(int call, ModelRequest request, Answers answers) {
         return switch (request.method()) {
             case "reduce", "contribute", "allgather", "refused" -> contribute(call, request, answers);
-            case "total" -> new AllreduceModel(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
+            case "total" ->
+                with(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
+            case "forget" -> {
+                answers.ok(call, null);
+                yield forgetOldest().release(answers);
+            }
             case "status" -> {
                 long waiting = rounds.values().stream()
                         .filter(round -> !round.isOver())
@@ -68,6 +77,10 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
 
     private Model contribute(int call, ModelRequest request, Answers answers) {
         long number = request.number(2);
+        if (isForgotten(number)) {
+            answers.expect(call, result -> result.status() == (request.isWait() ? Status.FAILED : Status.OK));
+            return this;
+        }
         // An allgather has no OP, also where a contribution stands for its lasting effect.
         boolean gathers = request.arguments().size() == 4;
         Vector vector = (Vector) request.argument(gathers ? 3 : 4);
@@ -79,7 +92,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
         if (round.failed || (!fits && first == null && !round.isOver())) {
             answers.fail(call, Status.ABORTED);
             Round failed = new Round(round.parties, round.length, new TreeMap<>(), true);
-            return new AllreduceModel(Copies.with(rounds, number, failed), awaited).release(answers);
+            return with(Copies.with(rounds, number, failed), awaited).release(answers);
         }
         if (!fits || (first != null && !first.equals(vector))) {
             answers.fail(call, Status.FAILED);
@@ -90,7 +103,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
             answers.ok(call, null);
         }
         SortedMap<Integer, Long> waiting = request.isWait() ? Copies.with(awaited, call, number) : awaited;
-        return new AllreduceModel(Copies.with(rounds, number, round), waiting).release(answers);
+        return with(Copies.with(rounds, number, round), waiting).release(answers);
     }
 
     private Model release(Answers answers) {
@@ -99,11 +112,33 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
             Round round = rounds.get(number);
             if (round != null && round.isOver()) {
                 answers.wake(List.of(waiter), round.result());
+            } else if (isForgotten(number)) {
+                answers.wake(List.of(waiter), ModelResult.error(Status.FAILED));
             } else {
                 later.put(waiter, number);
             }
         });
-        return new AllreduceModel(rounds, later);
+        return with(rounds, later);
+    }
+
+    private AllreduceModel forgetOldest() {
+        List<Long> over = rounds.keySet().stream()
+                .filter(number -> rounds.get(number).isOver())
+                .toList();
+        return over.size() <= ALWAYS_KEPT
+                ? this
+                : new AllreduceModel(
+                        Copies.without(rounds, over.getFirst()),
+                        awaited,
+                        Math.max(forgottenBelow, over.getFirst() + 1));
+    }
+
+    private boolean isForgotten(long number) {
+        return number < forgottenBelow && !rounds.containsKey(number);
+    }
+
+    private AllreduceModel with(SortedMap<Long, Round> newRounds, SortedMap<Integer, Long> newAwaited) {
+        return new AllreduceModel(newRounds, newAwaited, forgottenBelow);
     }
 
     @Override
@@ -113,6 +148,6 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
 
     @Override
     public Model withdraw(int waiter) {
-        return new AllreduceModel(rounds, Copies.without(awaited, waiter));
+        return with(rounds, Copies.without(awaited, waiter));
     }
 }

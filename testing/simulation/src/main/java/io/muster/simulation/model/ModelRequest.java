@@ -73,11 +73,13 @@ public record ModelRequest(
         return isRead() || isRepeatableWait() ? null : this;
     }
 
-    /** What its object hears if the log refuses this request for want of room, or null for nothing. */
-    public @Nullable ModelRequest noticeOfRefusal() {
-        return type.equals("allreduce") && arguments.size() > 3
-                ? new ModelRequest(type, name, "refused", arguments, CallHeader.NO_WAIT_LIMIT)
-                : null;
+    public boolean isContribution() {
+        return type.equals("allreduce") && arguments.size() > 3;
+    }
+
+    /** What an allreduce hears if the log refuses this contribution for want of room. */
+    public ModelRequest noticeOfRefusal() {
+        return new ModelRequest(type, name, "refused", arguments, CallHeader.NO_WAIT_LIMIT);
     }
 
     public boolean hasWaitLimit() {

@@ -105,6 +105,38 @@ class HistoryTest {
     }
 
     @Test
+    void anAllreduceForgetsOnlyWhenShortOfRoom() {
+        for (int round = 0; round < 3; round++) {
+            call(contribution(0, round, 1), null);
+            call(contribution(1, round, 2), null);
+        }
+        Attempt oldest = send(total(0));
+        isBrokenBy(() -> fail(oldest, Status.FAILED), "not linearizable");
+        history.roomRanShort();
+        assertThatThrownBy(history::check).as("the shortage came too late").isInstanceOf(Violation.class);
+    }
+
+    @Test
+    void aContributionOfUnknownOutcomeMayHaveFailedItsRoundForWantOfRoom() {
+        history.roomRanShort();
+        send(contribution(0, 0, 1));
+        fail(send(total(0)), Status.ABORTED);
+        call(contribution(0, 1, 1), null);
+        isBrokenBy(() -> fail(send(total(1)), Status.ABORTED), "not linearizable");
+    }
+
+    @Test
+    void anAllreduceThatIsShortOfRoomKeepsTwoTotals() {
+        history.roomRanShort();
+        for (int round = 0; round < 3; round++) {
+            call(contribution(0, round, 1), null);
+            call(contribution(1, round, 2), null);
+        }
+        fail(send(total(0)), Status.FAILED);
+        isBrokenBy(() -> fail(send(total(1)), Status.FAILED), "not linearizable");
+    }
+
+    @Test
     void aCallThatDidNotHappenLeavesNoTrace() {
         fail(send(ADD), Status.NOT_SENT);
         fail(send(ADD), Status.FULL);
@@ -254,6 +286,10 @@ class HistoryTest {
 
     private static ModelRequest contribution(int party, int round, long value) {
         return ModelRequest.of("allreduce", "sums", "contribute", 2, party, round, "sum", Vector.of(value));
+    }
+
+    private static ModelRequest total(int round) {
+        return ModelRequest.of("allreduce", "sums", "total", round);
     }
 
     private Attempt send(ModelRequest request) {
