@@ -50,12 +50,21 @@ class HomeNodeTest {
         assertThat(cluster.connections).hasSize(1);
     }
 
-    @Test
-    void aLongWaitLeavesASilentNodeWithinTwoSeconds() {
+    /** The worst moment to fall silent is just after answering a ping. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 1000, 2000, 3000, 60_000})
+    void aSilentNodeLengthensAWaitByHalfAtMost(int leastMillis) {
         Connection home = waitOn(muster);
-        cluster.run(60_000);
+        cluster.run(leastMillis);
+        int waitedMillis = leastMillis;
+        for (int pings = home.pings; home.pings == pings; waitedMillis++) {
+            cluster.run(1);
+        }
         cluster.silent.add(home.address);
-        cluster.run(1950);
+        int nextPingMillis = Math.max(200, Math.min(waitedMillis / 2, 1700));
+        cluster.run(nextPingMillis + 139);
+        assertThat(home.closed).isFalse();
+        cluster.run(2);
         assertThat(home.closed).isTrue();
     }
 
