@@ -5,11 +5,9 @@ import io.muster.faults.record.Recorder;
 import io.muster.faults.record.RecordingCaller;
 import io.muster.simulation.kernel.Dice;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,64 +17,35 @@ import org.jspecify.annotations.Nullable;
  * Waves of callers that add up doubles or signed longs at once, by merges or by an allreduce. Such sums do not only rise,
  * so the record's rules cannot judge them. Each total is compared with exact arithmetic instead, to the last bit.
  */
-public final class SignedWaves implements Load {
+public final class SignedWaves extends Waves {
     private static final int CALLERS = 24;
     private static final int LENGTH = 512;
     private static final long PAUSE_NANOS = 50_000_000;
 
     private final List<RecordingCaller> callers;
     private final List<Terms> kinds;
-    private final List<String> wrongWaves = new ArrayList<>();
-    private final Thread thread;
-    private int rounds;
-    private volatile boolean finishing;
 
     /** A vector for each caller, and their sum. */
     private record Terms(List<?> vectors, Object total) {}
 
     public SignedWaves(Recorder recorder, Dice dice) {
+        super(PAUSE_NANOS);
         callers = Callers.connect(CALLERS, number -> recorder.caller("signed-" + number));
         kinds = List.of(doubles(dice), longs(dice));
-        thread = Thread.startVirtualThread(() -> {
-            while (!finishing) {
-                try {
-                    play();
-                } catch (RuntimeException e) {
-                    wrongWaves.add("round " + rounds + " failed: " + e);
-                    return;
-                }
-                LockSupport.parkNanos(PAUSE_NANOS);
-            }
-        });
+        start();
     }
 
     @Override
-    public void finish() throws InterruptedException {
-        finishing = true;
-        thread.join();
-    }
-
-    /** Once finished. */
-    public List<String> wrongWaves() {
-        return wrongWaves;
-    }
-
-    /** Once finished. */
-    public int rounds() {
-        return rounds;
-    }
-
-    private void play() {
-        Terms terms = kinds.get(rounds % kinds.size());
-        String map = "signed-" + rounds % 7;
-        String key = "round-" + rounds;
+    void play(int wave) {
+        Terms terms = kinds.get(wave % kinds.size());
+        String map = "signed-" + wave % 7;
+        String key = "round-" + wave;
         callAll(i -> client(i).callAsync("map", map, "merge", key, terms.vectors.get(i)));
-        check("merged", client(0).readAsync("map", map, "get", key).join(), terms);
+        check(wave, "merged", client(0).readAsync("map", map, "get", key).join(), terms);
         client(0).callAsync("map", map, "remove", key).join();
         callAll(i -> client(i)
-                        .awaitAsync("allreduce", "signed", "reduce", CALLERS, i, rounds, "sum", terms.vectors.get(i)))
-                .forEach(total -> check("reduced", total.join(), terms));
-        rounds++;
+                        .awaitAsync("allreduce", "signed", "reduce", CALLERS, i, wave, "sum", terms.vectors.get(i)))
+                .forEach(total -> check(wave, "reduced", total.join(), terms));
     }
 
     private Muster client(int number) {
@@ -90,9 +59,9 @@ public final class SignedWaves implements Load {
         return calls;
     }
 
-    private void check(String how, @Nullable Object total, Terms terms) {
+    private void check(int wave, String how, @Nullable Object total, Terms terms) {
         if (!Objects.deepEquals(total, terms.total)) {
-            wrongWaves.add("round " + rounds + " has a wrong total of what was " + how);
+            reportWrong("round " + wave + " has a wrong total of what was " + how);
         }
     }
 

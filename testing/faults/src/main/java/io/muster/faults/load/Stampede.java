@@ -10,19 +10,18 @@ import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.Vector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Waves of callers that all merge into a fresh key at once, so that they are combined. No two have the same vector.
  * Every third key has room for only some of them before it overflows, so that combined calls are refused.
+ * A wave is wrong unless all that fitted were merged, and the rest were told of the overflow.
  */
-public final class Stampede implements Load {
+public final class Stampede extends Waves {
     /** Packed, a vector this long is large enough to be combined. */
     static final int LENGTH = 1024;
 
@@ -34,36 +33,19 @@ public final class Stampede implements Load {
     private final RecordingCaller reader;
     private final List<RecordingCaller> callers;
     private final List<Vector> vectors;
-    private final List<String> wrongWaves = new ArrayList<>();
-    private final Thread thread;
-    private volatile boolean finishing;
 
     public Stampede(Recorder recorder, Dice dice) {
+        super(PAUSE_NANOS);
         this.dice = dice;
         reader = recorder.caller("stampede-reader");
         // As probes they may be refused. Each wave's check is stricter than the one that they skip.
         callers = Callers.connect(CALLERS, number -> recorder.caller("stampede-" + number, true, client -> client));
         vectors = Stream.generate(() -> vector(1)).limit(CALLERS).toList();
-        thread = Thread.startVirtualThread(() -> {
-            for (int wave = 0; !finishing; wave++) {
-                play(wave);
-                LockSupport.parkNanos(PAUSE_NANOS);
-            }
-        });
+        start();
     }
 
     @Override
-    public void finish() throws InterruptedException {
-        finishing = true;
-        thread.join();
-    }
-
-    /** Once finished: the waves in which other than all that fitted were merged, and the rest told of the overflow. */
-    public List<String> wrongWaves() {
-        return wrongWaves;
-    }
-
-    private void play(int wave) {
+    void play(int wave) {
         String map = "stampede-" + wave % MAPS;
         String key = "wave-" + wave;
         long room = wave % 3 == 0 ? dice.between(1, CALLERS - 1) : CALLERS;
@@ -79,7 +61,7 @@ public final class Stampede implements Load {
                 .collect(groupingBy(merge -> merge.join().result().status(), counting()));
         if (outcomes.getOrDefault(Status.OK, 0L) != room
                 || outcomes.getOrDefault(Status.OVERFLOW, 0L) != CALLERS - room) {
-            wrongWaves.add(key + " had room for " + room + ": " + outcomes);
+            reportWrong(key + " had room for " + room + ": " + outcomes);
         }
         reader.call(Shape.total(map, key));
     }
