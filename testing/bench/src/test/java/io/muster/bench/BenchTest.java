@@ -25,6 +25,8 @@ class BenchTest {
             1, round --connections 2
             3, round
             2, round --spread 20
+            1, tasks
+            2, tasks
             1, allreduce --spread 20
             1, round --bytes 256 --values double --objects 3 --beside 2000
             2, round --bytes 64 --values double --beside 2000
@@ -100,6 +102,7 @@ class BenchTest {
             1, round --objects 1,          STALE,       stats,    0, after round 0
             1, round --objects 2 --workers 60, LOST,    stats1,   0, stats1 is not the sum
             1, round,                      WRONG_ROUND, step,     3, with round 1
+            1, tasks --objects 1,          DOUBLED,     stats,    3, after round 0
             1, allreduce,                  DOUBLED,     total,    3, total of round 0
             1, allreduce --values double,  LOST,        total,    3, total of round 0
             1, barrier,                    WRONG_ROUND, step,     3, with round 1

@@ -1,5 +1,6 @@
 package io.muster.bench;
 
+import io.muster.bench.store.Merger;
 import io.muster.bench.store.Site;
 import io.muster.bench.store.StoreCaller;
 import java.math.BigDecimal;
@@ -11,13 +12,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A store on one thread that does one wrong thing, once: to the chosen call among those on objects with a prefix. */
 final class FakeStore implements Site, AutoCloseable {
@@ -50,6 +54,8 @@ final class FakeStore implements Site, AutoCloseable {
     private final Map<String, List<CompletableFuture<Long>>> waiting = new HashMap<>();
     private final Map<String, Long> rounds = new HashMap<>();
     private final Map<String, CompletableFuture<Object>> posts = new HashMap<>();
+    private final Map<String, CompletableFuture<?>> taskSets = new ConcurrentHashMap<>();
+    private final AtomicInteger taskReads = new AtomicInteger();
     private final Fault fault;
     private final String prefix;
     private int chancesToSkip;
@@ -153,6 +159,25 @@ final class FakeStore implements Site, AutoCloseable {
     }
 
     private class FakeCaller implements StoreCaller {
+        /** The first worker to come does every task. One early read is slow enough for the others to overtake it. */
+        @Override
+        public CompletableFuture<Object> runTasks(
+                String name,
+                int count,
+                String map,
+                String key,
+                BiFunction<Integer, Merger, CompletableFuture<?>> work) {
+            CompletableFuture<?> done = taskSets.computeIfAbsent(
+                    name,
+                    _ -> CompletableFuture.allOf(IntStream.range(0, count)
+                            .mapToObj(task -> work.apply(task, this))
+                            .toArray(CompletableFuture[]::new)));
+            long delayMillis = taskReads.incrementAndGet() == 2 ? 100 : 0;
+            return done.thenApplyAsync(
+                    _ -> look(map + "/" + key),
+                    CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, thread));
+        }
+
         @Override
         public CompletableFuture<Long> increment(String counter) {
             return later(() -> write(counter, new long[] {1}));
@@ -172,9 +197,13 @@ final class FakeStore implements Site, AutoCloseable {
             return later(() -> look(counter)).thenApply(value -> value == null ? 0 : value[0]);
         }
 
+        /** News of the last round is slow, so a part that does not wait for it runs past that round. */
         @Override
         public CompletableFuture<?> set(String counter, long value) {
-            return later(() -> values.put(counter, new long[] {value}));
+            return CompletableFuture.supplyAsync(
+                    () -> values.put(counter, new long[] {value}),
+                    CompletableFuture.delayedExecutor(
+                            counter.equals("fleet/last-round") ? 50 : 0, TimeUnit.MILLISECONDS, thread));
         }
 
         @Override

@@ -143,11 +143,6 @@ record ClusterCaller(Muster muster, boolean named, @Nullable AtomicLong ownNumbe
     }
 
     @Override
-    public CompletableFuture<Boolean> areTasksDone(String name, int count) {
-        return muster.tasks(name, count).awaitAsync(Duration.ZERO);
-    }
-
-    @Override
     public CompletableFuture<?> checkpoint(long round) {
         return muster.checkpointAsync(
                 ByteBuffer.allocate(Long.BYTES).putLong(round).array());

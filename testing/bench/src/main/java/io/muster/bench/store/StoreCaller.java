@@ -55,10 +55,6 @@ public interface StoreCaller extends Merger, AutoCloseable {
         throw new UnsupportedOperationException("this store has no tasks");
     }
 
-    default CompletableFuture<Boolean> areTasksDone(String name, int count) {
-        throw new UnsupportedOperationException("this store has no tasks");
-    }
-
     CompletableFuture<?> checkpoint(long round);
 
     /** Leaves a message for the other parts of a fleet. */

@@ -21,7 +21,7 @@ final class AllreduceWorkload extends NamedWorkers {
     private record Plan(int[] histograms, long total) {}
 
     AllreduceWorkload(BenchRun run) {
-        super(run);
+        super(run, Lockstep.NEXT_ROUND);
     }
 
     @Override

@@ -21,7 +21,7 @@ final class BarrierWorkload implements BenchWorkload {
 
     BarrierWorkload(BenchRun run) {
         this.run = run;
-        lockstep = new Lockstep(run);
+        lockstep = new Lockstep(run, Lockstep.NEXT_ROUND);
     }
 
     @Override

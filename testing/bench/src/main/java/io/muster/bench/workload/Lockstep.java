@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One failed call or wrong release ends the run, because the workers can no longer be in step.
  */
 final class Lockstep {
+    /** Enough where a barrier keeps every part in the same round. */
+    static final int NEXT_ROUND = 1;
+
     private static final String LAST_ROUND = "fleet/last-round";
 
     /** A prime above any number of workers, so that multiplying their numbers by it shuffles them. */
@@ -27,6 +30,7 @@ final class Lockstep {
     private final BenchRun run;
     private final LatencyMeter meter;
     private final int workers;
+    private final int roundsOfNotice;
     private final AtomicInteger working;
     private final CompletableFuture<Boolean> endedInStep = new CompletableFuture<>();
     private final Histogram roundMicros = new ConcurrentHistogram(3);
@@ -34,8 +38,10 @@ final class Lockstep {
     private final LogGrowth logGrowth;
     private volatile long lastRound = Long.MAX_VALUE;
 
-    Lockstep(BenchRun run) {
+    /** The last round is named so many rounds ahead. */
+    Lockstep(BenchRun run, int roundsOfNotice) {
         this.run = run;
+        this.roundsOfNotice = roundsOfNotice;
         meter = run.window().newMeter("");
         workers = (int) run.fleet().share(run.options().workers()).count();
         working = new AtomicInteger(workers);
@@ -52,8 +58,18 @@ final class Lockstep {
         private volatile long lastArrivalNanos;
         private volatile @Nullable Round next;
 
-        Round(long number) {
-            this.number = number;
+        private final AtomicInteger readers = new AtomicInteger();
+
+        /** These complete once every worker of the fleet has read the total of this round, and of the two before it. */
+        private final CompletableFuture<Object> read = new CompletableFuture<>();
+
+        private final CompletableFuture<?> previousRead;
+        private final CompletableFuture<?> keyFree;
+
+        Round(@Nullable Round previous) {
+            number = previous == null ? 0 : previous.number + 1;
+            previousRead = previous == null ? CompletableFuture.completedFuture(null) : previous.read;
+            keyFree = previous == null ? previousRead : previous.previousRead;
             agreed = agreeOnLastRound(number);
         }
 
@@ -71,7 +87,7 @@ final class Lockstep {
         private synchronized Round beginNext() {
             Round begun = next;
             if (begun == null) {
-                begun = new Round(number + 1);
+                begun = new Round(this);
                 if (number > 0 && run.window().isWarm() && pastLast() <= 0) {
                     roundMicros.recordValue((begun.beganNanos - beganNanos) / 1000);
                     run.window().showRound(number, begun.beganNanos - beganNanos);
@@ -100,9 +116,33 @@ final class Lockstep {
         /** The first worker holds the barrier until this part knows if the round is the last. */
         void whenMayArrive(boolean firstWorker, Runnable arrive) {
             if (firstWorker) {
-                agreed.whenComplete((_, failure) -> proceed(failure, arrive));
+                whenAgreed(arrive);
             } else {
                 arrive.run();
+            }
+        }
+
+        void whenAgreed(Runnable next) {
+            agreed.whenComplete((_, failure) -> proceed(failure, next));
+        }
+
+        /**
+         * For rounds without a barrier, where others may do a slow worker's task. They would otherwise merge into the
+         * key of two rounds ago while that worker has yet to read it.
+         */
+        void whenKeyIsFree(Runnable merge) {
+            keyFree.whenComplete((_, failure) -> proceed(failure, merge));
+        }
+
+        void countRead() {
+            if (readers.incrementAndGet() == workers) {
+                previousRead.thenCompose(_ -> run.fleet().meetAt("read")).whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        read.complete(number);
+                    } else {
+                        read.completeExceptionally(failure);
+                    }
+                });
             }
         }
 
@@ -143,25 +183,29 @@ final class Lockstep {
     }
 
     /**
-     * The leader names the next round as the last, and has that stored before it arrives in this one. The other parts
+     * The leader names a coming round as the last, and has that stored before it ends this one. The other parts
      * look when a round begins, so they have all seen it by the time that round opens.
      */
     private CompletableFuture<?> agreeOnLastRound(long round) {
         Parts fleet = run.fleet();
         if (lastRound == Long.MAX_VALUE && !fleet.leads()) {
-            return fleet.caller().get(LAST_ROUND).thenAccept(last -> lastRound = last > 0 ? last : Long.MAX_VALUE);
+            return fleet.caller().get(LAST_ROUND).thenAccept(last -> {
+                if (last > 0) {
+                    lastRound = last;
+                }
+            });
         }
         if (lastRound == Long.MAX_VALUE && run.window().isOver()) {
-            lastRound = round + 1;
+            lastRound = round + roundsOfNotice;
             if (!fleet.isAlone()) {
-                return fleet.caller().set(LAST_ROUND, round + 1);
+                return fleet.caller().set(LAST_ROUND, lastRound);
             }
         }
         return CompletableFuture.completedFuture(null);
     }
 
     Round firstRound() {
-        return new Round(0);
+        return new Round(null);
     }
 
     /** Times a call that is about to be sent, and goes on if it succeeds. */

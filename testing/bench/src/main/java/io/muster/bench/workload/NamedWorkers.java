@@ -20,9 +20,9 @@ abstract class NamedWorkers implements BenchWorkload {
 
     private List<StoreCaller> callers = List.of();
 
-    NamedWorkers(BenchRun run) {
+    NamedWorkers(BenchRun run, int roundsOfNotice) {
         this.run = run;
-        lockstep = new Lockstep(run);
+        lockstep = new Lockstep(run, roundsOfNotice);
         pool = HistogramPool.draw(run.options(), ~run.fleet().seed());
         numbers = run.fleet().share(run.options().workers()).toArray();
     }

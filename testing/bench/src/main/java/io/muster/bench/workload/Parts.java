@@ -69,9 +69,11 @@ public final class Parts {
 
     /** Waits until every part has come this far. */
     public void meet() {
-        if (!isAlone()) {
-            caller.await("fleet/step", parts, patience).join();
-        }
+        meetAt("step").join();
+    }
+
+    CompletableFuture<?> meetAt(String barrier) {
+        return isAlone() ? CompletableFuture.completedFuture(null) : caller.await("fleet/" + barrier, parts, patience);
     }
 
     /** The last step: gives every part the sum of all summaries. */

@@ -31,7 +31,11 @@ class RoundWorkload extends NamedWorkers {
     private List<Worker> workers = List.of();
 
     RoundWorkload(BenchRun run) {
-        super(run);
+        this(run, Lockstep.NEXT_ROUND);
+    }
+
+    RoundWorkload(BenchRun run, int roundsOfNotice) {
+        super(run, roundsOfNotice);
         options = run.options();
         indices = new CheckedCounters("indices", 1, run.fleet().isAlone(), run.findings());
         encoders = options.bytes() >= Frames.BULK_BYTES / 2 ? ForkJoinPool.commonPool() : Runnable::run;
@@ -61,11 +65,6 @@ class RoundWorkload extends NamedWorkers {
 
     void begin(Worker worker) {
         worker.round.whenDue(worker.number, worker::claim);
-    }
-
-    /** Whether a wrong total after this round may be a later round's. */
-    CompletableFuture<Boolean> mayHaveBeenOvertaken(StoreCaller reader, long round) {
-        return CompletableFuture.completedFuture(false);
     }
 
     CompletableFuture<?> merge(Merger merger, RoundPlan plan, int worker, int which) {
@@ -134,23 +133,17 @@ class RoundWorkload extends NamedWorkers {
         }
 
         void checkTotal(StoreCaller reader, int map, int key, Completion completion) {
-            check(pool.readDigest(reader, mapNames.get(map), RoundPlan.KEYS.get(key)), reader, map, key, completion);
+            check(pool.readDigest(reader, mapNames.get(map), RoundPlan.KEYS.get(key)), map, key, completion);
         }
 
-        void check(CompletableFuture<Long> read, StoreCaller reader, int map, int key, Completion completion) {
+        void check(CompletableFuture<Long> read, int map, int key, Completion completion) {
             read.whenComplete((digest, failure) -> {
-                if (failure != null || digest == plan.total(map, key)) {
-                    completion.completed(options.bytes(), failure);
-                    return;
+                if (failure == null && digest != plan.total(map, key)) {
+                    run.findings()
+                            .violation("after round " + round.number + ", " + mapNames.get(map)
+                                    + " is not the sum of its merges");
                 }
-                mayHaveBeenOvertaken(reader, round.number).whenComplete((overtaken, unknown) -> {
-                    if (unknown == null && !overtaken) {
-                        run.findings()
-                                .violation("after round " + round.number + ", " + mapNames.get(map)
-                                        + " is not the sum of its merges");
-                    }
-                    completion.completed(options.bytes(), unknown);
-                });
+                completion.completed(options.bytes(), failure);
             });
         }
 

@@ -2,14 +2,16 @@ package io.muster.bench.workload;
 
 import io.muster.bench.check.Completion;
 import io.muster.bench.store.Merger;
-import io.muster.bench.store.StoreCaller;
 import io.muster.bench.workload.Lockstep.Round;
 import java.util.concurrent.CompletableFuture;
 
 /** The main job written with tasks: a set for each round with one task for each worker, and then the same read. */
 final class TaskRounds extends RoundWorkload {
+    /** A part may begin two rounds beyond the leader's, and no more, since it merges only into a key that all have read. */
+    private static final int ROUNDS_OF_NOTICE = 3;
+
     TaskRounds(BenchRun run) {
-        super(run);
+        super(run, ROUNDS_OF_NOTICE);
     }
 
     @Override
@@ -22,28 +24,29 @@ final class TaskRounds extends RoundWorkload {
         Round round = worker.round;
         RoundPlan plan = worker.plan;
         plan.next();
-        round.whenMayArrive(worker.first, () -> {
-            Completion completion = lockstep.then(worker::endRound);
-            CompletableFuture<Long> digest = worker.caller
-                    .runTasks(
-                            nameOf(round.number),
-                            run.options().workers(),
-                            mapNames.get(RoundPlan.BUSIEST_MAP),
-                            RoundPlan.KEYS.get(plan.key()),
-                            (task, merger) -> work(round, plan, task, merger))
-                    .thenApply(total -> {
-                        round.countRelease();
-                        round.next();
-                        return pool.digestOf(total);
-                    });
-            worker.check(digest, worker.caller, RoundPlan.BUSIEST_MAP, plan.key(), completion);
-        });
+        Completion completion = lockstep.then(() -> round.whenAgreed(() -> {
+            round.countRead();
+            worker.endRound();
+        }));
+        CompletableFuture<Long> digest = worker.caller
+                .runTasks(
+                        nameOf(round.number),
+                        run.options().workers(),
+                        mapNames.get(RoundPlan.BUSIEST_MAP),
+                        RoundPlan.KEYS.get(plan.key()),
+                        (task, merger) -> work(round, plan, task, merger))
+                .thenApply(total -> {
+                    round.countRelease();
+                    round.next();
+                    return pool.digestOf(total);
+                });
+        worker.check(digest, RoundPlan.BUSIEST_MAP, plan.key(), completion);
     }
 
     /** It is the tasks that take their time, or the first worker to come would do them all. */
     private CompletableFuture<?> work(Round round, RoundPlan plan, int task, Merger merger) {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
-        round.whenDue(
+        round.whenKeyIsFree(() -> round.whenDue(
                 task,
                 () -> done.completeAsync(
                         () -> {
@@ -53,14 +56,8 @@ final class TaskRounds extends RoundWorkload {
                             round.countArrival();
                             return true;
                         },
-                        encoders));
+                        encoders)));
         return done;
-    }
-
-    /** Others may do a slow worker's task. Once they have finished the next round too, they merge into its key again. */
-    @Override
-    CompletableFuture<Boolean> mayHaveBeenOvertaken(StoreCaller reader, long round) {
-        return reader.areTasksDone(nameOf(round + 1), run.options().workers());
     }
 
     private static String nameOf(long round) {
