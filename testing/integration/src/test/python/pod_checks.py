@@ -51,6 +51,11 @@ def the_budget_and_the_services_select_the_pods():
     assert all(each["spec"]["selector"] == labels for each in kubernetes.objects if each["kind"] == "Service")
 
 
+def kubernetes_never_rolls_the_pods():
+    """Under Parallel, a rolling update stops the next pod though another is not ready, and ignores the budget."""
+    assert kubernetes.stateful_set["updateStrategy"] == {"type": "OnDelete"}
+
+
 def one_command_founds_the_cluster_behind_a_name_with_dead_addresses():
     command("secure", secrets)
     kubernetes.set_secret(secrets / "node")
@@ -124,6 +129,7 @@ def a_replaced_token_ends_only_the_clients_that_keep_it():
 
 for step in (
     the_budget_and_the_services_select_the_pods,
+    kubernetes_never_rolls_the_pods,
     one_command_founds_the_cluster_behind_a_name_with_dead_addresses,
     a_silent_name_server_hides_no_address,
     a_pod_is_replaced_while_another_is_dead,
