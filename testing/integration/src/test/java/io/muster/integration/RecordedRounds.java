@@ -5,6 +5,7 @@ import io.muster.client.Muster;
 import io.muster.client.SharedMap.Merge;
 import io.muster.client.Task;
 import io.muster.protocol.NdArray;
+import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,8 +199,10 @@ final class RecordedRounds {
         try {
             muster.allreduce("unfilled", WORKERS).contribute(1, 0, new double[LENGTH]);
         } catch (DidNotHappenException refusal) {
-            // A repeat that differs is refused, or ignored in a round of version 0.2.0. The total shows that it did not
-            // count.
+            // A repeat that differs fails, though a round begun by 0.2.0 ignores it. The total must not count it.
+            if (refusal.status() != Status.FAILED) {
+                throw refusal;
+            }
         }
         note("unfilled", () -> muster.allreduce("unfilled", WORKERS).reduce(0, 0, doubles(0, 0)));
         note("broken", () -> muster.allreduce("broken", 2).reduce(1, 0, longs(1)));

@@ -15,19 +15,28 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each node has one worker, whose total is large. Every story begins when the fleet has made a few rounds. */
+@ParameterizedClass
+@CsvSource({"4096, false", "49152, true"})
 class FleetTotalsTest extends CombiningStory {
     private static final long ONE = 1L << 40;
-    private static final long[] VECTOR =
-            LongStream.generate(() -> ONE).limit(48 << 10).toArray();
     private static final String ELSEWHERE = tagIn(0, Slots.COUNT / 2);
     private static final long COMPUTING = 200 * MILLISECOND;
 
     private final List<Muster> workers = Stream.of(a, b, c).map(this::workerOn).toList();
+    private final long[] vector;
+    private final String barrier;
     private int rounds;
 
-    /** The barrier has a group of its own, so that no arrival follows a total into its log. */
+    /** If the barrier is in another group, no arrival follows a total into its log. */
+    FleetTotalsTest(int length, boolean barrierElsewhere) {
+        vector = LongStream.generate(() -> ONE).limit(length).toArray();
+        barrier = (barrierElsewhere ? ELSEWHERE : TAG) + "step";
+    }
+
     @Override
     Setup setup() {
         return new Setup(3).groups(2, 3);
@@ -88,8 +97,8 @@ class FleetTotalsTest extends CombiningStory {
         List<CompletableFuture<long[]>> reads = new ArrayList<>();
         for (Muster worker : some) {
             reads.add(worker.chainAsync(next -> {
-                next.map(TAG + "stats").mergeAsync("sums", VECTOR);
-                next.barrier(ELSEWHERE + "step", workers.size()).awaitAsync();
+                next.map(TAG + "stats").mergeAsync("sums", vector);
+                next.barrier(barrier, workers.size()).awaitAsync();
                 return next.map(TAG + "stats").getLongsAsync("sums");
             }));
             world.runFor(10 * MILLISECOND);
