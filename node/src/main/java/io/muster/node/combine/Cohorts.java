@@ -31,8 +31,8 @@ public final class Cohorts {
         int place = (slot + Long.hashCode(arrival.namespace())) & (PLACES - 1);
         Cohort cohort = gathering.get(place);
         if (cohort == null || cohort.isReleased()) {
-            Cohort next =
-                    new Cohort(Rendezvous.partiesOf(arrival), last == null ? nanoClock.getAsLong() : last.releasedAt());
+            Cohort next = new Cohort(
+                    ArrivalCalls.partiesOf(arrival), last == null ? nanoClock.getAsLong() : last.releasedAt());
             Cohort rival = gathering.compareAndExchange(place, cohort, next);
             cohort = rival == cohort || rival == null ? next : rival;
         }

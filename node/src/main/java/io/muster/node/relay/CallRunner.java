@@ -1,6 +1,6 @@
 package io.muster.node.relay;
 
-import io.muster.node.combine.Rendezvous;
+import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.status.PathEvent;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -234,7 +234,7 @@ final class CallRunner {
             return;
         }
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
-        boolean arrives = !call.isPart() && Rendezvous.isArrival(view);
+        boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {
             call.heldFor = rollCall.cohortOf(call, view);
         } else if (call instanceof Chain chain) {

@@ -1,9 +1,9 @@
 package io.muster.node.relay;
 
+import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.Cohorts;
 import io.muster.node.combine.HomeCombiner;
-import io.muster.node.combine.Rendezvous;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
@@ -45,7 +45,7 @@ final class RollCall {
     @Nullable
     Cohort cohortOf(ClientCall call, CallView arrival) {
         Places places = call.session().places;
-        return places.count > 0 && !call.countedBack && Rendezvous.isPatient(arrival) ? places.cohort : null;
+        return places.count > 0 && !call.countedBack && ArrivalCalls.isPatient(arrival) ? places.cohort : null;
     }
 
     /** The worker has added all that it will before it waits. */
@@ -109,8 +109,8 @@ final class RollCall {
                 if (ahead.argumentsLength() >= HomeCombiner.LEAST_ARGUMENT_BYTES) {
                     return false;
                 }
-                if (Rendezvous.isArrival(ahead)) {
-                    return Rendezvous.isPatient(ahead);
+                if (ArrivalCalls.isArrival(ahead)) {
+                    return ArrivalCalls.isPatient(ahead);
                 }
             }
             return false;

@@ -59,7 +59,7 @@ final class FollowerLag {
     /** The follower has taken more of its snapshot, which may have been {@code sent} to its end. */
     void onSnapshotAdvanced(boolean sent, long now) {
         snapshotSent = sent;
-        advancingUntil = now + Upload.STALL_MILLIS + (sent ? snapshotBytes / INSTALLED_BYTES_PER_MILLI : 0);
+        advancingUntil = now + SnapshotUpload.STALL_MILLIS + (sent ? snapshotBytes / INSTALLED_BYTES_PER_MILLI : 0);
     }
 
     /** It has most likely died, so nobody is to wait for it until it advances again. */
@@ -84,7 +84,7 @@ final class FollowerLag {
         bytes = index == NONE ? 0 : Math.max(0, log.bytesAfter(index) - log.bytesAfter(commit));
         long takenBytes = 0;
         if (index > before && index == matched && now < offeredUntil) {
-            advancingUntil = now + Upload.STALL_MILLIS;
+            advancingUntil = now + SnapshotUpload.STALL_MILLIS;
             takenBytes = before == NONE ? 0 : log.bytesAfter(before) - log.bytesAfter(index);
         }
         if (index == matched && bytes < NEAR_BYTES) {

@@ -45,7 +45,7 @@ final class Snapshots {
     /** A group has one job at most, besides an upload that has closed its snapshot. */
     private final List<SnapshotJob> jobs = new ArrayList<>();
 
-    private final List<Download> downloads = new ArrayList<>();
+    private final List<SnapshotDownload> downloads = new ArrayList<>();
     private final Map<Request, Long> requestedAt = new HashMap<>();
 
     /** Groups whose upload waits for a save. They begin no other, or saves in a row would keep it waiting for ever. */
@@ -82,7 +82,7 @@ final class Snapshots {
         if (lag.isInstalling(now)) {
             return;
         }
-        Upload underWay = uploadOf(group);
+        SnapshotUpload underWay = uploadOf(group);
         if (underWay != null && (underWay.node == node || !underWay.isStuck())) {
             return;
         }
@@ -92,7 +92,7 @@ final class Snapshots {
         } else if (givesWayToUpload(group)
                 && uploads().stream().filter(upload -> !upload.isStuck()).count() < MAX_UPLOADS) {
             wantedAt.remove(id);
-            start(group, () -> new Upload(group, node, lag, services));
+            start(group, () -> new SnapshotUpload(group, node, lag, services));
         }
     }
 
@@ -114,7 +114,7 @@ final class Snapshots {
     }
 
     void cancelDownload(GroupReplica group) {
-        Download download = downloadOf(group);
+        SnapshotDownload download = downloadOf(group);
         if (download != null) {
             download.cancel();
             downloads.remove(download);
@@ -130,20 +130,21 @@ final class Snapshots {
         byte[] chunk = in.blob();
         GroupReplica group = groups.find(id);
         if (group == null) {
-            Download.acknowledge(services.peers(), from, id, transfer, Download.ALL_TAKEN);
+            SnapshotDownload.acknowledge(services.peers(), from, id, transfer, SnapshotDownload.ALL_TAKEN);
             return;
         }
         group.replica.observeTerm(term);
         groups.activate(group);
-        Download download = downloadOf(group);
+        SnapshotDownload download = downloadOf(group);
         if (number == 0
                 && chunk.length > 0
                 && (download == null || (download.transfer != transfer && !download.isComplete()))) {
-            var announcement = new Download.Announcement(from, transfer, SnapshotHeader.decode(chunk), stateBytes);
+            var announcement =
+                    new SnapshotDownload.Announcement(from, transfer, SnapshotHeader.decode(chunk), stateBytes);
             cancelDownload(group);
             long doubledBytes =
-                    downloads.stream().mapToLong(Download::doubledBytes).sum();
-            download = new Download(group, announcement, doubledBytes, services);
+                    downloads.stream().mapToLong(SnapshotDownload::doubledBytes).sum();
+            download = new SnapshotDownload(group, announcement, doubledBytes, services);
             downloads.add(download);
         }
         if (download != null && download.transfer == transfer) {
@@ -155,7 +156,7 @@ final class Snapshots {
         GroupReplica group = groups.find(in.natural());
         long transfer = in.i64();
         long chunks = in.varint();
-        Upload upload = group == null ? null : uploadOf(group);
+        SnapshotUpload upload = group == null ? null : uploadOf(group);
         if (upload != null && upload.node == from && upload.transfer == transfer) {
             upload.onAck(chunks);
             requestedAt.remove(new Request(upload.group.id, from));
@@ -166,7 +167,7 @@ final class Snapshots {
     long expectedBytes() {
         return downloads.isEmpty()
                 ? 0
-                : downloads.stream().mapToLong(Download::growthBytes).sum();
+                : downloads.stream().mapToLong(SnapshotDownload::growthBytes).sum();
     }
 
     /** Whether saves, or the uploads that they wait for, are getting on. */
@@ -203,7 +204,7 @@ final class Snapshots {
         if (jobs.isEmpty() && downloads.isEmpty()) {
             return false;
         }
-        for (Download download : List.copyOf(downloads)) { // One that applies a split cancels its child's.
+        for (SnapshotDownload download : List.copyOf(downloads)) { // One that applies a split cancels its child's.
             if (downloads.contains(download) && download.isOver(this)) {
                 downloads.remove(download);
             }
@@ -245,7 +246,7 @@ final class Snapshots {
     private void step(SnapshotJob job) {
         job.step();
         if (!(job instanceof SnapshotJob.Digest)) {
-            advancingUntil = services.clock().now() + Upload.STALL_MILLIS;
+            advancingUntil = services.clock().now() + SnapshotUpload.STALL_MILLIS;
         }
     }
 
@@ -255,8 +256,8 @@ final class Snapshots {
         long kept = jobs.stream().mapToLong(SnapshotJob::keptBytes).sum();
         pressed = kept > spare / 2;
         oldValueBytes = jobs.stream()
-                .filter(job ->
-                        !(job instanceof SnapshotJob.Digest) && !(job instanceof Upload upload && upload.isStuck()))
+                .filter(job -> !(job instanceof SnapshotJob.Digest)
+                        && !(job instanceof SnapshotUpload upload && upload.isStuck()))
                 .mapToLong(SnapshotJob::oldValueBytes)
                 .sum();
         if (kept > Math.max(2 * spare, leastKeptBytes())) {
@@ -270,7 +271,7 @@ final class Snapshots {
 
     private boolean isAnyJobAwaited() {
         for (SnapshotJob job : jobs) {
-            if ((job instanceof Upload && !job.isDrained()) || job instanceof Export) {
+            if ((job instanceof SnapshotUpload && !job.isDrained()) || job instanceof Export) {
                 return true;
             }
         }
@@ -298,7 +299,7 @@ final class Snapshots {
     }
 
     /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
-    private void makeWayForSave(Upload upload) {
+    private void makeWayForSave(SnapshotUpload upload) {
         if (groups.throttle.waitsForSnapshots()) {
             upload.hurry();
         }
@@ -343,26 +344,26 @@ final class Snapshots {
     @Nullable
     SnapshotJob jobOf(GroupReplica group) {
         return jobs.stream()
-                .filter(job -> job.group == group && !(job instanceof Upload && job.isDrained()))
+                .filter(job -> job.group == group && !(job instanceof SnapshotUpload && job.isDrained()))
                 .findFirst()
                 .orElse(null);
     }
 
-    private List<Upload> uploads() {
+    private List<SnapshotUpload> uploads() {
         return jobs.stream()
-                .filter(Upload.class::isInstance)
-                .map(Upload.class::cast)
+                .filter(SnapshotUpload.class::isInstance)
+                .map(SnapshotUpload.class::cast)
                 .toList();
     }
 
-    private @Nullable Upload uploadOf(GroupReplica group) {
+    private @Nullable SnapshotUpload uploadOf(GroupReplica group) {
         return uploads().stream()
                 .filter(upload -> upload.group == group)
                 .findFirst()
                 .orElse(null);
     }
 
-    private @Nullable Download downloadOf(GroupReplica group) {
+    private @Nullable SnapshotDownload downloadOf(GroupReplica group) {
         return downloads.stream()
                 .filter(download -> download.group == group)
                 .findFirst()

@@ -64,7 +64,7 @@ final class AttemptBatcher {
     }
 
     /** Keeps none of the writes' bytes. */
-    void finish(WorkerCall caller, List<TaskWrite> writes) {
+    void finish(WorkerCall caller, List<AttemptWrite> writes) {
         AttemptBatch batch;
         boolean counts;
         synchronized (this) {

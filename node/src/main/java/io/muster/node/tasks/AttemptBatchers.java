@@ -99,7 +99,7 @@ public final class AttemptBatchers {
     private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in) {
         caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
         long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
-        List<TaskWrite> writes = staged == null ? readWrites(arguments) : List.of();
+        List<AttemptWrite> writes = staged == null ? readWrites(arguments) : List.of();
         if (in.hasMore()) {
             readClaim(caller, arguments, in);
         }
@@ -114,7 +114,7 @@ public final class AttemptBatchers {
     private void stage(SetAddress set, WorkerCall caller, Arguments arguments) {
         long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
         int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
-        List<TaskWrite> writes = readWrites(arguments);
+        List<AttemptWrite> writes = readWrites(arguments);
         arguments.end();
         long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
         Piles piles = newPiles();
@@ -134,11 +134,11 @@ public final class AttemptBatchers {
                 }));
     }
 
-    private List<TaskWrite> readWrites(Arguments arguments) {
+    private List<AttemptWrite> readWrites(Arguments arguments) {
         if (heldBytes.get() > maxBytes) {
             throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
         }
-        return TaskWrite.readAll(arguments, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
+        return AttemptWrite.readAll(arguments, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
     }
 
     private static long[] readStaged(Arguments arguments) {

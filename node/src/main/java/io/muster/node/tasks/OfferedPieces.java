@@ -177,7 +177,7 @@ public final class OfferedPieces {
                 otherAddresses.add(envelope.tag());
             }
             while (writes.hasMore()) {
-                long gained = pile.add(TaskWrite.readStaged(writes, slot));
+                long gained = pile.add(AttemptWrite.readStaged(writes, slot));
                 weight += gained;
                 bytes += gained;
             }

@@ -36,7 +36,7 @@ final class Pile {
         private final int growth;
         private long weight;
 
-        private Entry(TaskWrite write) {
+        private Entry(AttemptWrite write) {
             total = write.partial();
             growth = write.growth();
             int length = total == null ? write.length() : write.namesLength();
@@ -64,8 +64,8 @@ final class Pile {
         }
 
         synchronized void writeTo(ByteWriter out) {
-            int begun =
-                    Staging.beginWrite(out, total != null, total == null ? growth : TaskWrite.growthOf(total, weight));
+            int begun = Staging.beginWrite(
+                    out, total != null, total == null ? growth : AttemptWrite.growthOf(total, weight));
             out.raw(bytes);
             if (total != null) {
                 total.writeTo(out);
@@ -75,7 +75,7 @@ final class Pile {
     }
 
     /** Keeps none of the write's bytes. Returns how many it has gained. */
-    long add(TaskWrite write) {
+    long add(AttemptWrite write) {
         Partial partial = write.partial();
         Target target = partial == null ? null : new Target(write.object(), partial.target());
         Entry open = target == null ? null : totalFor(target, write.length());

@@ -39,9 +39,9 @@ final class Piles {
         this.nodeBytes = nodeBytes;
     }
 
-    void add(List<TaskWrite> writes) {
+    void add(List<AttemptWrite> writes) {
         long gained = 0;
-        for (TaskWrite write : writes) {
+        for (AttemptWrite write : writes) {
             Place place = new Place(write.step(), write.slot());
             Pile pile = piles.get(place);
             if (pile == null) {

@@ -122,8 +122,9 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
     }
 
     private AllreduceModel forgetOldest() {
-        List<Long> over = rounds.keySet().stream()
-                .filter(number -> rounds.get(number).isOver())
+        List<Long> over = rounds.entrySet().stream()
+                .filter(round -> round.getValue().isOver())
+                .map(Map.Entry::getKey)
                 .toList();
         return over.size() <= ALWAYS_KEPT
                 ? this

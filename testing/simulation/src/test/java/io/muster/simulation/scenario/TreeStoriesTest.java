@@ -92,7 +92,7 @@ class TreeStoriesTest extends CombiningStory {
 
         System.out.printf("%d nodes, far apart: the primary got %d KiB%n", workers.size(), bytesTo(a) >> 10);
         // One from each node of its row, and from each junction its own, the first that it got, and the rest.
-        assertThat(bytesTo(a) / BYTES).isLessThanOrEqualTo(4 * (WIDTH - 1));
+        assertThat(bytesTo(a) / BYTES).isLessThanOrEqualTo(4L * (WIDTH - 1));
         assertReturns(send(TOTAL), large(workers.size()));
     }
 

@@ -9,12 +9,12 @@ import io.muster.state.apply.Arrivals;
 import java.util.concurrent.TimeUnit;
 
 /** Recognizes the calls that wait for all of a fleet's workers. */
-public final class Rendezvous {
+public final class ArrivalCalls {
 
     /** Holding a call puts off its limit, which must not be by much. */
     private static final long LEAST_LIMIT_MILLIS = 10 * TimeUnit.NANOSECONDS.toMillis(Cohort.MOST_HELD_NANOS);
 
-    private Rendezvous() {}
+    private ArrivalCalls() {}
 
     public static boolean isArrival(CallView call) {
         return Arrivals.include(call) && !call.isWithdrawal();

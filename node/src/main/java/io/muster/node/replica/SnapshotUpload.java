@@ -10,10 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sends a snapshot to a peer, no faster than the peer takes it. Any loss ends it, and the peer asks again. */
-final class Upload extends SnapshotJob {
+final class SnapshotUpload extends SnapshotJob {
     static final long STALL_MILLIS = 2000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Upload.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
 
     private static final int WINDOW_CHUNKS = 64;
 
@@ -45,7 +45,7 @@ final class Upload extends SnapshotJob {
     private boolean ended;
     private boolean hurried;
 
-    Upload(GroupReplica group, int node, FollowerLag lag, ReplicaServices services) {
+    SnapshotUpload(GroupReplica group, int node, FollowerLag lag, ReplicaServices services) {
         super(group);
         this.node = node;
         this.services = services;
@@ -113,7 +113,7 @@ final class Upload extends SnapshotJob {
 
     @Override
     boolean isOver() {
-        boolean over = taken == Download.ALL_TAKEN || services.clock().now() - heardAt > STALL_MILLIS;
+        boolean over = taken == SnapshotDownload.ALL_TAKEN || services.clock().now() - heardAt > STALL_MILLIS;
         if (over) {
             cancel();
         } else {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param growth what is reserved for it, if it cannot
  */
 @SuppressWarnings("ArrayRecordComponent")
-record TaskWrite(
+record AttemptWrite(
         int step,
         int slot,
         String object,
@@ -64,13 +64,13 @@ record TaskWrite(
     }
 
     /** Reads WRITES, or throws having kept nothing. Operands that take more than {@code mostGrowth} are not added up. */
-    static List<TaskWrite> readAll(Arguments arguments, long mostGrowth) {
+    static List<AttemptWrite> readAll(Arguments arguments, long mostGrowth) {
         ByteReader in = arguments.expect("WRITES", Values.LIST);
         int count = in.count();
         if (count > TaskCalls.MAX_WRITES) {
             throw new Refusal(Status.TOO_LARGE, "a task makes " + TaskCalls.MAX_WRITES + " writes at most");
         }
-        List<TaskWrite> writes = new ArrayList<>(count);
+        List<AttemptWrite> writes = new ArrayList<>(count);
         CallView call = new CallView();
         Company last = Company.NONE;
         String lastObject = "";
@@ -93,7 +93,7 @@ record TaskWrite(
             boolean shares = company == last && (isSum || (partial == null && object.equals(lastObject)));
             step += shares ? 0 : 1;
             int namesLength = call.argumentsOffset() - offset;
-            writes.add(new TaskWrite(
+            writes.add(new AttemptWrite(
                     step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, growth));
             last = company;
             lastObject = object;
@@ -102,7 +102,7 @@ record TaskWrite(
     }
 
     /** Reads what {@link Pile.Entry#writeTo} wrote. */
-    static TaskWrite readStaged(ByteReader in, int slot) {
+    static AttemptWrite readStaged(ByteReader in, int slot) {
         boolean isTotal = in.bool();
         int growth = in.natural();
         int length = in.i32();
@@ -112,7 +112,8 @@ record TaskWrite(
         Partial total =
                 combiner == null ? null : combiner.read(in.array(), call.argumentsOffset(), call.argumentsLength());
         int namesLength = call.argumentsOffset() - offset;
-        return new TaskWrite(0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, growth);
+        return new AttemptWrite(
+                0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, growth);
     }
 
     private static String objectOf(CallView call, int offset) {

@@ -13,13 +13,13 @@ import org.slf4j.LoggerFactory;
  * Receives a peer's snapshot into a file, and installs it once the file is durable. The new state is built as the chunks
  * come if there is room for it beside the old one, and otherwise from the file, when the old one can be let go.
  */
-final class Download {
+final class SnapshotDownload {
     static final long ALL_TAKEN = Long.MAX_VALUE;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Download.class);
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownload.class);
 
     /** A snapshot that does not fit is asked for again after this long, since the group may have shrunk. */
-    private static final long ASK_AGAIN_MILLIS = 5 * Upload.STALL_MILLIS;
+    private static final long ASK_AGAIN_MILLIS = 5 * SnapshotUpload.STALL_MILLIS;
 
     final GroupReplica group;
     final long transfer;
@@ -42,7 +42,7 @@ final class Download {
     record Announcement(int node, long transfer, SnapshotHeader header, long stateBytes) {}
 
     /** The other downloads hold {@code doubledBytes} in both an old and a new state. */
-    Download(GroupReplica group, Announcement announcement, long doubledBytes, ReplicaServices services) {
+    SnapshotDownload(GroupReplica group, Announcement announcement, long doubledBytes, ReplicaServices services) {
         this.group = group;
         this.services = services;
         node = announcement.node();
@@ -117,7 +117,7 @@ final class Download {
             group.applySplitsOf(header.membership());
         }
         // An old snapshot that arrives after newer entries must not undo them.
-        if (!group.replica.wantsSnapshot(header.position()) || now - heardAt > Upload.STALL_MILLIS) {
+        if (!group.replica.wantsSnapshot(header.position()) || now - heardAt > SnapshotUpload.STALL_MILLIS) {
             cancel();
             return true;
         }
@@ -127,7 +127,7 @@ final class Download {
             acknowledge(ALL_TAKEN);
             return true;
         }
-        if ((received > acked && !backlogged) || now - ackedAt > Upload.STALL_MILLIS / 4) {
+        if ((received > acked && !backlogged) || now - ackedAt > SnapshotUpload.STALL_MILLIS / 4) {
             acknowledge(backlogged ? acked : received);
         }
         return false;
