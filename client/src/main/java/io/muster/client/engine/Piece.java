@@ -1,10 +1,9 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CrcPair;
 import io.muster.protocol.Elements;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,12 +92,7 @@ final class Piece {
         return out;
     }
 
-    /** The two polynomials share no factor, so together they are a check of 64 bits. Processors compute both. */
     private static long checksum(ByteWriter block) {
-        CRC32C high = new CRC32C();
-        high.update(block.array(), 0, block.size());
-        CRC32 low = new CRC32();
-        low.update(block.array(), 0, block.size());
-        return high.getValue() << 32 | low.getValue();
+        return CrcPair.of(block.array(), 0, block.size());
     }
 }

@@ -1,9 +1,8 @@
 package io.muster.objects.rendezvous;
 
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.CrcPair;
 import io.muster.protocol.Layout;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** What one or more parties bring to a round of an allreduce. */
@@ -38,13 +37,9 @@ sealed interface Contribution permits Contributions, PartyValue {
     /** Tells a repeat of a party's contribution from another one, but for one chance in 2^64. */
     long fingerprint(int member);
 
-    /** Of the bytes from {@code start} up to the reader's place: two CRCs, each of which the processor computes. */
+    /** Of the bytes from {@code start} up to the reader's place. */
     static long fingerprintOf(ByteReader in, int start) {
-        CRC32C high = new CRC32C();
-        CRC32 low = new CRC32();
-        high.update(in.array(), start, in.position() - start);
-        low.update(in.array(), start, in.position() - start);
-        long both = high.getValue() << Integer.SIZE | low.getValue();
+        long both = CrcPair.of(in.array(), start, in.position() - start);
         return both == NO_FINGERPRINT ? 1 : both;
     }
 }
