@@ -71,7 +71,7 @@ void measureSparse(Merge merge) {
     Accumulator vector = Accumulator.of(operand(random.doubles(length, -1, 1).toArray()));
     double nanos = best(1000, () -> random.ints(1000, 0, length)
             .mapToObj(place -> operand(new SparseDoubles(length, new int[] {place}, new double[] {0.1})))
-            .forEach(one -> new Total(merge, one).mergeInto(vector, false)));
+            .forEach(one -> new Total(merge, one).mergeInto(vector)));
     System.out.printf("%s of one element into %,d: %.0f ns%n", merge, length, nanos);
 }
 
@@ -112,7 +112,7 @@ void measure(String name, int length, Supplier<Object> histogram) {
             .map(bytes -> combiner.read(bytes, 0, bytes.length))
             .reduce(this::add));
     Accumulator total = Accumulator.of(operand(histogram.get()));
-    IntStream.range(0, 1000).forEach(_ -> new Total(Merge.SUM, operand(histogram.get())).mergeInto(total, false));
+    IntStream.range(0, 1000).forEach(_ -> new Total(Merge.SUM, operand(histogram.get())).mergeInto(total));
     double read = best(length, total::encodeResult);
     System.out.printf("%-14s %6.2f  %6.2f  %6.2f  %6.2f  %6.2f  ", name, cold, hot, write, join, read);
     for (int members : new int[] {2, 16, 1000}) {

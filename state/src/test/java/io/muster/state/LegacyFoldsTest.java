@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.api.HotObject;
+import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.util.ArrayList;
@@ -117,7 +118,7 @@ class LegacyFoldsTest {
             long fingerprint = Envelope.fingerprintOf(merge(caller, 1));
             members.add(new Envelope().wrap(1, ++lastTag, fingerprint, logged.bytes(), 0, logged.end()));
         }
-        group.state.allow(null);
+        group.state.allow(Room.OF_VERSION_1);
         if (!group.state.applyFold(members, group.full, group.inbox)) {
             return List.of();
         }

@@ -2,6 +2,7 @@ package io.muster.ext.deployed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
@@ -11,7 +12,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -20,9 +20,6 @@ final class Deployments {
     static final int MAX_TYPES = 64;
     /** Every group keeps a jar for each type, and writes them all at the start of a snapshot. */
     private static final long MAX_BYTES = 8 << 20;
-
-    /** A user's type that took one of these names keeps it, and hides the built-in one. */
-    private static final Set<String> FREE_IN_VERSION_1 = Set.of("tasks", "allreduce");
 
     private final TypeTable types;
 
@@ -43,14 +40,14 @@ final class Deployments {
     }
 
     /** Installs all the types of a jar, or throws {@link Refusal}. */
-    void deploy(long version, byte[] jar, Map<?, ?> methodsByType, boolean version1) {
+    void deploy(long version, byte[] jar, Map<?, ?> methodsByType, LogRules rules) {
         Map<String, UserType> offered = new TreeMap<>();
         methodsByType.forEach((key, listed) -> {
             String name = String.valueOf(key);
             byte[] encoded = name.getBytes(UTF_8);
             boolean taken = types.named(encoded, 0, encoded.length) != null
                     && !types.stored().containsKey(name)
-                    && !(version1 && FREE_IN_VERSION_1.contains(name));
+                    && !rules.lacksType(name);
             if (taken || name.isEmpty() || name.charAt(0) == Operation.SYSTEM_PREFIX) {
                 throw new Refusal(Status.BAD_ARGUMENT, "the name '" + name + "' is kept for a built-in type");
             }

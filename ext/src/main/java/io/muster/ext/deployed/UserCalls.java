@@ -142,8 +142,7 @@ public class UserCalls implements CallHook {
         }
         switch (method) {
             case "deploy" ->
-                deployments.deploy(
-                        next(in, Long.class), next(in, byte[].class), next(in, Map.class), host.isVersion1());
+                deployments.deploy(next(in, Long.class), next(in, byte[].class), next(in, Map.class), host.rules());
             case "$fence" -> deployments.fence(next(in, String.class), next(in, Long.class), next(in, String.class));
             default -> {
                 return false;

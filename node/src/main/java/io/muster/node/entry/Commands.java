@@ -5,7 +5,6 @@ import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import io.muster.state.core.Room;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The entries that a primary proposes. Each starts with its kind. */
 public final class Commands {
@@ -59,22 +58,18 @@ public final class Commands {
         return calls;
     }
 
-    /** A {@link #CALLS} entry, read as far as its envelopes. One of version 1 has no room. */
-    public record Calls(
-            long elapsedMillis,
-            long clusterTime,
-            boolean full,
-            @Nullable Room room,
-            ByteReader envelopes) {
+    /** A {@link #CALLS} entry, read as far as its envelopes. */
+    public record Calls(long elapsedMillis, long clusterTime, boolean full, Room room, ByteReader envelopes) {
         public static Calls read(Entry entry) {
             ByteReader in = entry.body();
             long elapsedMillis = in.varint();
             long clusterTime = in.varint();
             int mark = in.u8();
-            Room room = mark == ROOM
-                    ? Room.read(in)
-                    : mark == ROOM_OF_VERSION_2 ? Room.read(in).asVersion2() : null;
-            return new Calls(elapsedMillis, clusterTime, room == null ? mark != 0 : room.isFull(), room, in);
+            if (mark != ROOM && mark != ROOM_OF_VERSION_2) {
+                return new Calls(elapsedMillis, clusterTime, mark != 0, Room.OF_VERSION_1, in);
+            }
+            Room room = mark == ROOM ? Room.read(in) : Room.read(in).asVersion2();
+            return new Calls(elapsedMillis, clusterTime, room.isFull(), room, in);
         }
     }
 

@@ -3,7 +3,6 @@ package io.muster.node.replica;
 import io.muster.node.entry.Commands;
 import io.muster.replication.Entry;
 import io.muster.replication.RaftMessage;
-import io.muster.state.core.Room;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
@@ -59,11 +58,8 @@ final class MissedEntries {
         long ceiling = 0;
         for (Entry entry : entries) {
             bytes += entry.bytes().length;
-            Room room = entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE
-                    ? Commands.Calls.read(entry).room()
-                    : null;
-            if (room != null) {
-                ceiling = Math.max(ceiling, room.ceiling());
+            if (entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE) {
+                ceiling = Math.max(ceiling, Commands.Calls.read(entry).room().ceiling());
             }
         }
         return 2 * bytes + Math.max(0, ceiling - group.offer.room().ceiling());

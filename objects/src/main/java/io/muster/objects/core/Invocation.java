@@ -1,5 +1,6 @@
 package io.muster.objects.core;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
@@ -11,14 +12,9 @@ public interface Invocation extends Context {
     /** The encoded arguments. The bytes must be copied if they are kept. */
     ByteReader arguments();
 
-    /** Whether the call is replayed from a log entry of version 1, and so must do what it did then. */
-    default boolean isVersion1() {
-        return false;
-    }
-
-    /** The same for an entry of version 1 or 2. It must also reserve the room that it did then. */
-    default boolean isBeforeVersion3() {
-        return isVersion1();
+    /** Those of the release that logged the call. */
+    default LogRules rules() {
+        return LogRules.CURRENT;
     }
 
     /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */

@@ -157,8 +157,7 @@ public final class LiveMap extends Entries {
     }
 
     private boolean tryShort(Invocation call, boolean isMergeAll) {
-        // Earlier versions reserved other amounts.
-        ShortMerges merges = call.isBeforeVersion3() ? null : ShortMerges.of(call.arguments(), isMergeAll);
+        ShortMerges merges = call.rules().hasShortMerges() ? ShortMerges.of(call.arguments(), isMergeAll) : null;
         boolean merged = merges != null && merges.tryApply(this, call);
         if (merged) {
             call.complete(CommonResults.NULL);

@@ -1,12 +1,12 @@
 package io.muster.objects.map;
 
 import io.muster.objects.core.Invocation;
-import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.values.ValueKinds;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.StoredValues;
+import io.muster.objects.vectors.Sums;
 import io.muster.objects.vectors.Total;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Status;
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class MergeStep {
     private final Key key;
     private final Total total;
+    private final Sums sums;
     private final @Nullable Object old;
 
     /** The old value itself if the merge is to be made in place, and otherwise a copy. */
@@ -26,52 +27,46 @@ final class MergeStep {
     /** The key's new value, unless the merge is to be made in place. */
     private @Nullable Object merged;
 
-    private MergeStep(Merges.Part part, Entries map) {
+    private MergeStep(Merges.Part part, Entries map, Sums sums) {
+        this.sums = sums;
         key = part.key();
         total = part.total();
         old = map.get(key);
     }
 
-    /** Merges into every key or none. Room is asked for all keys at once, so that a group need not grant it by degrees. */
+    /** Merges into every key or none. */
     static void applyAll(Merges merges, Entries map, Invocation call) {
-        List<MergeStep> steps = stepsOf(merges, map);
-        long room = Merges.roomForOldValues(steps.size());
+        List<MergeStep> steps = stepsOf(merges, map, call.rules().sums());
+        MergeGrowth growth = new MergeGrowth();
+        growth.addRoom(Merges.roomForOldValues(steps.size()));
         long largestNew = 0;
         for (MergeStep step : steps) {
-            long dense = step.roomForDenseForm();
-            room += dense;
-            largestNew = Math.max(largestNew, dense > 0 ? step.total.resultBytes() : 0);
+            largestNew = Math.max(largestNew, step.addRoomForDenseForm(growth) ? step.total.resultBytes() : 0);
         }
-        call.reserveFootprint(room);
+        // Checking may unpack a value, so the room for that comes first.
+        growth.reserve(call);
         call.requireRoomToSend(largestNew);
-
-        int newKeys = 0;
-        long growth = 0;
-        long roomForLayers = 0;
         for (MergeStep step : steps) {
-            roomForLayers += step.check(call.isBeforeVersion3());
-            newKeys += step.old == null ? 1 : 0;
-            growth += Entries.growth(step.key, step.old, step.mergedWeight(call.isVersion1()));
+            growth.addRoom(step.check());
+            growth.addWeight(step.key, step.old, step.mergedWeight());
         }
-        call.reserveFootprint(roomForLayers);
-        map.checkRoom(newKeys, growth);
-        call.grew(growth);
-        map.beforeChanging(steps.size());
+        growth.reserve(call);
+        growth.admit(map, steps.size(), call);
         for (MergeStep step : steps) {
-            step.make(map, call.isVersion1());
+            step.make(map);
         }
     }
 
     /** A step takes dozens of times the bytes that ask for it, so those of a wide call are made anew for each pass. */
-    private static List<MergeStep> stepsOf(Merges merges, Entries map) {
+    private static List<MergeStep> stepsOf(Merges merges, Entries map, Sums sums) {
         List<Merges.Part> parts = merges.parts();
         if (parts.size() == 1) {
-            return List.of(new MergeStep(parts.get(0), map));
+            return List.of(new MergeStep(parts.get(0), map, sums));
         }
         List<MergeStep> steps = new AbstractList<>() {
             @Override
             public MergeStep get(int index) {
-                return new MergeStep(parts.get(index), map);
+                return new MergeStep(parts.get(index), map, sums);
             }
 
             @Override
@@ -83,49 +78,44 @@ final class MergeStep {
     }
 
     /** By weight, since a vector of 64-bit elements may be an accumulator on one replica and encoded on another. */
-    private long roomForDenseForm() {
-        if (old != null && !total.layout().equals(StoredValues.layoutOf(old))) {
-            return 0;
-        }
-        long room = Entries.roomFor(key, old, (long) Long.BYTES * total.layout().length());
-        return Footprint.atMost(Math.max(0, room));
+    private boolean addRoomForDenseForm(MergeGrowth growth) {
+        return (old == null || total.layout().equals(StoredValues.layoutOf(old)))
+                && growth.addRoom(
+                        key, old, MergeGrowth.denseBytes(total.layout().length()));
     }
 
     /** Returns the room that an exact sum needs beyond its dense form. */
-    private long check(boolean beforeVersion3) {
+    private long check() {
         if (old == null) {
-            long room = total.roomToStart(beforeVersion3);
-            return beforeVersion3 ? Footprint.atMost(room) : room;
+            return sums.roomToStartKey(total);
         }
         checkLayout(old);
         Accumulator sum = accumulatorOf(old);
         total.checkOverflow(sum, key);
-        return beforeVersion3
-                ? Math.max(total.leastRoomInVersion2(), Footprint.atMost(total.growthInVersion2(sum)))
-                : total.roomToMergeInto(sum);
+        return sums.roomToMergeKey(total, sum);
     }
 
     /** Only a short value is merged before its room has been granted. */
-    private long mergedWeight(boolean version1) {
+    private long mergedWeight() {
         Layout layout = total.layout();
         return layout.length() > StoredValues.LONGEST_SHORT_ARRAY
-                ? (long) Long.BYTES * layout.length()
-                : StoredValues.weight(merged(version1));
+                ? MergeGrowth.denseBytes(layout.length())
+                : StoredValues.weight(merged());
     }
 
-    private void make(Entries map, boolean version1) {
+    private void make(Entries map) {
         if (old instanceof Accumulator inPlace) {
-            map.change(key, inPlace, () -> total.mergeInto(inPlace, version1));
+            map.change(key, inPlace, () -> sums.merge(total, inPlace));
         } else {
-            map.replace(key, old, merged(version1));
+            map.replace(key, old, merged());
         }
     }
 
-    private Object merged(boolean version1) {
+    private Object merged() {
         if (merged == null) {
             Accumulator result = old == null ? total.toAccumulator() : accumulatorOf(old);
             if (old != null) {
-                total.mergeInto(result, version1);
+                sums.merge(total, result);
             }
             merged = StoredValues.of(result);
         }

@@ -36,7 +36,6 @@ final class Merges implements Partial {
     private static final int FEW_KEYS = 256;
     private static final int BYTES_WORTH_A_KEY = 64;
 
-    static final int HEAP_BYTES_PER_KEY = 128;
     private static final byte[] MERGE = "merge".getBytes(UTF_8);
     private static final byte[] MERGE_ALL = "merge-all".getBytes(UTF_8);
 
@@ -222,7 +221,7 @@ final class Merges implements Partial {
     public long bytes() {
         long bytes = 0;
         for (Part part : parts) {
-            bytes += HEAP_BYTES_PER_KEY + part.key.length() + part.total.bytes();
+            bytes += MergeGrowth.HEAP_BYTES_PER_KEY + part.key.length() + part.total.bytes();
         }
         return bytes;
     }
@@ -236,7 +235,7 @@ final class Merges implements Partial {
     public long growth() {
         long bytes = 0;
         for (Part part : parts) {
-            bytes += HEAP_BYTES_PER_KEY + part.key.length() + denseBytes(part.total.layout());
+            bytes += MergeGrowth.estimate(part.key, part.total.layout().length());
         }
         return bytes;
     }
@@ -283,7 +282,7 @@ final class Merges implements Partial {
     }
 
     private static long denseBytes(Layout layout) {
-        return (long) Long.BYTES * layout.length();
+        return MergeGrowth.denseBytes(layout.length());
     }
 
     private static ByteReader argumentsOf(CallView call) {

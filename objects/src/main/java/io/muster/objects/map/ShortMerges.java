@@ -159,28 +159,24 @@ final class ShortMerges implements Partial {
         ShortValue held = new ShortValue();
         KeyTree.Cursor cursor = map.cursor();
         int keys = 0;
-        int newKeys = 0;
-        long growth = 0;
-        long room = 0;
+        MergeGrowth growth = new MergeGrowth();
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
             if (old == null) {
-                long weight = Math.max(MOST_WEIGHT_OF_NUMBER, (long) Long.BYTES * given.value.length());
-                newKeys++;
-                growth += Entries.growth(given.key(), null, weight);
-                room += Entries.roomFor(given.key(), null, weight);
+                long weight = Math.max(MOST_WEIGHT_OF_NUMBER, MergeGrowth.denseBytes(given.value.length()));
+                growth.addRoom(given.key(), null, weight);
+                growth.addWeight(given.key(), null, weight);
             } else if (!held.load(old, merge)
                     || !held.isLike(given.value)
                     || !held.suits(merge)
                     || (magnitude > 0 && held.magnitude() >= held.most() - magnitude)) {
                 return false;
             }
-            room += merge == Merge.SUM ? given.value.layerBytes() : 0;
+            growth.addRoom(merge == Merge.SUM ? given.value.layerBytes() : 0);
         }
-        call.reserveFootprint(room);
+        growth.reserve(call);
         call.requireFree(Merges.roomForOldValues(keys));
-        map.checkRoom(newKeys, growth);
-        map.beforeChanging(keys);
+        growth.admit(map, keys, call);
         cursor = map.cursor();
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
@@ -219,7 +215,7 @@ final class ShortMerges implements Partial {
     public long growth() {
         long bytes = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
-            bytes += Merges.HEAP_BYTES_PER_KEY + given.key().length() + (long) Long.BYTES * given.value.length();
+            bytes += MergeGrowth.estimate(given.key(), given.value.length());
         }
         return bytes;
     }

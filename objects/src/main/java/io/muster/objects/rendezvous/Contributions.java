@@ -42,7 +42,7 @@ final class Contributions implements Partial, Contribution {
         @Override
         public Partial read(byte[] bytes, int offset, int length) {
             try {
-                return readCombined(new ByteReader(bytes, offset, length), false);
+                return readCombined(new ByteReader(bytes, offset, length), true);
             } catch (Refusal e) {
                 throw new MalformedException("bad combined contributions: " + e.getMessage());
             }
@@ -83,7 +83,7 @@ final class Contributions implements Partial, Contribution {
     }
 
     /** Reads what {@link #writeTo} wrote. */
-    static Contributions readCombined(ByteReader in, boolean beforeVersion3) {
+    static Contributions readCombined(ByteReader in, boolean hasFingerprints) {
         Merge merge = Merge.read(in);
         long round = in.varint();
         int parties = in.upTo(Roster.MAX_PARTIES);
@@ -91,7 +91,7 @@ final class Contributions implements Partial, Contribution {
         long[] contributors = new long[2 * in.count()];
         for (int at = 0; at < contributors.length; at += 2) {
             contributors[at] = in.upTo(parties - 1);
-            contributors[at + 1] = beforeVersion3 ? NO_FINGERPRINT : in.i64();
+            contributors[at + 1] = hasFingerprints ? in.i64() : NO_FINGERPRINT;
         }
         if (round < 0 || contributors.length == 0) {
             throw new MalformedException("combined contributions need a round and a party");

@@ -76,7 +76,10 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         switch (call.method()) {
             case "reduce", "contribute", "allgather", "broadcast" -> readAndContribute(arguments, call);
             case Combiner.METHOD ->
-                contribute(Contributions.readCombined(call.arguments(), call.isBeforeVersion3()), call);
+                contribute(
+                        Contributions.readCombined(
+                                call.arguments(), call.rules().hasFingerprints()),
+                        call);
             case "total" -> await(readRound(arguments), call);
             case "keep-from" -> {
                 finished.keepFrom(readRound(arguments));
@@ -104,7 +107,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
             };
         } catch (Refusal invalid) {
             ByteReader again = new ByteReader(in.array(), start, in.position() + in.remaining() - start);
-            if (call.isBeforeVersion3() || !onRefusal(again, String.valueOf(invalid.getMessage()), call)) {
+            if (!call.rules().failsRounds() || !onRefusal(again, String.valueOf(invalid.getMessage()), call)) {
                 throw invalid;
             }
             call.complete(invalid.result());
@@ -176,7 +179,8 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
 
     /** A combined call that fails must change nothing. Its members then come one by one, unless they are tasks' writes. */
     private static boolean mayFailRound(Invocation call) {
-        return (!call.method().equals(Combiner.METHOD) || call.isStaged()) && !call.isBeforeVersion3();
+        return (!call.method().equals(Combiner.METHOD) || call.isStaged())
+                && call.rules().failsRounds();
     }
 
     private byte[] fail(long number, String cause, Context context) {

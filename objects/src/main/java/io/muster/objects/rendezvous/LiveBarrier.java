@@ -85,11 +85,12 @@ public final class LiveBarrier extends Rendezvous {
         Object party = arguments.hasMore() ? arguments.party() : null;
         long partysRound = party == null ? round : arguments.integer("ROUND", 0, LAST_ROUND);
         arguments.end();
-        requireCount(count, partysRound, call.isVersion1());
+        boolean fixed = !call.rules().letsPartiesChange();
+        requireCount(count, partysRound, fixed);
         if (party instanceof Long number && number >= count) {
             throw arguments.bad("PARTY must be below PARTIES, which is " + count + ", not " + number);
         }
-        if (party != null && !admit(party, partysRound, count, call.isVersion1())) {
+        if (party != null && !admit(party, partysRound, count, fixed)) {
             call.complete(partysRound);
             return;
         }
@@ -106,25 +107,25 @@ public final class LiveBarrier extends Rendezvous {
         }
     }
 
-    /** A round's first arrival fixes its count. Under version 1, the barrier's first fixed it for good. */
-    private void requireCount(int count, long partysRound, boolean version1) {
-        if (count != parties && (version1 ? parties != 0 : partysRound == round && arrivals() > 0)) {
-            String which = version1 ? "the barrier" : "round " + round + " of the barrier";
+    /** A round's first arrival fixes its count. */
+    private void requireCount(int count, long partysRound, boolean fixed) {
+        if (count != parties && (fixed ? parties != 0 : partysRound == round && arrivals() > 0)) {
+            String which = fixed ? "the barrier" : "round " + round + " of the barrier";
             throw new Refusal(Status.FAILED, which + " has " + parties + " parties, not " + count);
         }
     }
 
     /** Marks a named party as arrived, or returns false if its round has already opened. */
-    private boolean admit(Object party, long partysRound, int count, boolean version1) {
+    private boolean admit(Object party, long partysRound, int count, boolean fixed) {
         requireNotAborted(partysRound);
         if (partysRound > round) {
             throw new Refusal(Status.FAILED, "the barrier is in round " + round + ", not yet in " + partysRound);
         }
-        if (version1 && !named.knows(party) && named.known() == count) {
+        if (fixed && !named.knows(party) && named.known() == count) {
             throw new Refusal(Status.FAILED, "'" + party + "' is not one of the barrier's " + count + " parties");
         }
         if (partysRound == round) {
-            named.arrive(party, version1 ? Attendance.EVERY_ROUND : round);
+            named.arrive(party, fixed ? Attendance.EVERY_ROUND : round);
         } else if (named.missed(party, partysRound)) {
             throw new Refusal(Status.FAILED, "round " + partysRound + " opened without '" + party + "'");
         }

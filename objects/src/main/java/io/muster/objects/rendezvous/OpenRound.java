@@ -56,13 +56,13 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
     abstract void save(RoundsSnapshot snapshot);
 
     private static void reserveFingerprints(Terms terms, Invocation call) {
-        if (!call.isBeforeVersion3()) {
+        if (call.rules().hasFingerprints()) {
             call.reserve((long) Long.BYTES * terms.parties());
         }
     }
 
     private void count(Contribution given, Invocation call) {
-        if (fingerprints.length == 0 && !call.isBeforeVersion3()) {
+        if (fingerprints.length == 0 && call.rules().hasFingerprints()) {
             fingerprints = new long[terms.parties()];
         }
         for (int member = 0; member < given.members(); member++) {

@@ -37,7 +37,7 @@ final class OpenSum extends OpenRound {
         Contributions.Target target = first.target();
         Total total = first.total();
         call.reserve((long) Long.BYTES * total.layout().length()
-                + total.roomToStart(call.isBeforeVersion3())
+                + call.rules().sums().roomToStart(total)
                 + target.parties() / 8);
         call.requireRoomToSend(total.resultBytes());
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
@@ -47,15 +47,12 @@ final class OpenSum extends OpenRound {
     void collect(Contribution more, Invocation call) {
         Total total = ((Contributions) more).total();
         Refusal overflow = overflowBy(total);
-        if (overflow != null && call.isBeforeVersion3()) {
+        if (overflow != null && !call.rules().letsSumsWrap()) {
             throw overflow;
         }
         if (overflow == null && carries.length == 0) {
-            call.reserveFootprint(
-                    call.isBeforeVersion3()
-                            ? Footprint.atMost(total.growthInVersion2(accumulator))
-                            : total.roomToMergeInto(accumulator));
-            total.mergeInto(accumulator, false);
+            call.reserveFootprint(call.rules().sums().roomToMerge(total, accumulator));
+            total.mergeInto(accumulator);
         } else if (call.method().equals(Combiner.METHOD)
                 && more.waits()
                 && count() + more.members() == terms.parties()) {
@@ -79,7 +76,7 @@ final class OpenSum extends OpenRound {
     /** A total's own elements fit their type, so the difference that it makes tells them. */
     private void addWrapping(Total total) {
         long[] before = elementsAtTopBits();
-        total.mergeInto(accumulator, false);
+        total.mergeInto(accumulator);
         long[] after = elementsAtTopBits();
         carries = Arrays.copyOf(carries, before.length);
         for (int i = 0; i < before.length; i++) {

@@ -121,8 +121,8 @@ public final class Accumulator {
         return chunk instanceof FloatingChunk floating && floating.isPlain() ? floating.layerBytes() : 0;
     }
 
-    /** What version 2 took a floating term to add: one layer for each chunk at most. */
-    long growthInVersion2(Term term) {
+    /** The heap of one more layer for each chunk that a floating term would deepen. Only old log entries go by this. */
+    public long nextLayerBytes(Term term) {
         long growth = 0;
         if (term instanceof Operand sparse && sparse.isSparse()) {
             for (int i = 0, counted = -1; i < sparse.count(); i++) {
@@ -141,8 +141,8 @@ public final class Accumulator {
         return secondLayerBytes(term);
     }
 
-    /** Adds as version 1 of the log did, rounding each floating sum, to an accumulator that has seen no other sum. */
-    void addRounding(Operand operand) {
+    /** Adds to a floating sum of one layer, and rounds. Only old log entries do this. */
+    public void addRounding(Operand operand) {
         result = null;
         for (int i = 0; i < operand.count(); i++) {
             int place = operand.indexAt(i);

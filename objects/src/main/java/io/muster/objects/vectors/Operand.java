@@ -69,7 +69,7 @@ public final class Operand extends Term {
         }
     }
 
-    boolean isSparse() {
+    public boolean isSparse() {
         return indices != null;
     }
 

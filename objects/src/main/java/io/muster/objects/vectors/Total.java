@@ -7,6 +7,7 @@ import io.muster.protocol.Layout;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,7 @@ public final class Total {
     public void absorb(Total other) {
         magnitude = merge == Merge.SUM ? magnitude + other.magnitude : Math.max(magnitude, other.magnitude);
         if (merged != null) {
-            other.mergeInto(merged, false);
+            other.mergeInto(merged);
         } else {
             other.terms.forEach(this::keep);
             if (other.merged != null || termBytes >= (long) KEPT_BYTES_PER_ELEMENT * layout.length()) {
@@ -125,11 +126,8 @@ public final class Total {
     }
 
     /** About the heap that {@link #toAccumulator} takes beyond eight bytes an element. */
-    public long roomToStart(boolean beforeVersion3) {
-        if (!isFloatingSum() || loneOperand() != null) {
-            return 0;
-        }
-        return beforeVersion3 ? layerBytes() : layerBytes() + lowerLayerBytes();
+    public long roomToStart() {
+        return isFloatingSum() && loneOperand() == null ? layerBytes() + lowerLayerBytes() : 0;
     }
 
     /**
@@ -137,7 +135,7 @@ public final class Total {
      * layer of its own. Dense numbers that scatter over many thin layers can take twice this, as their place in the log
      * allows. It is the same on every replica.
      */
-    public long roomToMergeInto(Accumulator accumulator) {
+    long roomToMergeInto(Accumulator accumulator) {
         if (!isFloatingSum()) {
             return 0;
         }
@@ -147,24 +145,6 @@ public final class Total {
         }
         return Math.min(second, layerBytes() + (long) Layer.HEAP_BYTES_WHEN_EMPTY * Chunk.countOf(layout))
                 + lowerLayerBytes();
-    }
-
-    /** What version 2 took {@link #mergeInto} to add, which was one layer at most. */
-    public long growthInVersion2(Accumulator accumulator) {
-        if (!isFloatingSum()) {
-            return 0;
-        }
-        long growth = 0;
-        for (Term term : terms) {
-            growth += accumulator.growthInVersion2(term);
-        }
-        return Math.min(growth, layerBytes());
-    }
-
-    /** The least that version 2 reserved in a map: a layer, if any term was dense. */
-    public long leastRoomInVersion2() {
-        boolean dense = terms.stream().anyMatch(term -> !(term instanceof Operand operand && operand.isSparse()));
-        return dense && isFloatingSum() ? layerBytes() : 0;
     }
 
     /** Refuses unless the operands can be merged in any order, with no overflow on the way. */
@@ -184,26 +164,25 @@ public final class Total {
         }
     }
 
-    /**
-     * Merges into an accumulator of the same layout, after {@link #checkOverflow}. The total must not be used again.
-     *
-     * @param version1 whether a floating sum is rounded at once, as log entries of version 1 were applied
-     */
-    public void mergeInto(Accumulator accumulator, boolean version1) {
-        if (version1 && isFloatingSum()) {
-            accumulator.addRounding((Operand) terms.get(0));
-        } else if (merged != null) {
+    /** Merges into an accumulator of the same layout, after {@link #checkOverflow}. The total must not be used again. */
+    public void mergeInto(Accumulator accumulator) {
+        if (merged != null) {
             accumulator.merge(merge, merged);
         } else {
             mergeTermsInto(accumulator, 0);
         }
     }
 
-    private boolean isFloatingSum() {
+    /** The terms that it has not merged with each other, as they came. */
+    public List<Term> terms() {
+        return Collections.unmodifiableList(terms);
+    }
+
+    public boolean isFloatingSum() {
         return merge == Merge.SUM && layout.type().isFloating();
     }
 
-    private long layerBytes() {
+    public long layerBytes() {
         return (long) Double.BYTES * layout.length();
     }
 

@@ -2,6 +2,7 @@ package io.muster.objects.rendezvous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
 import io.muster.objects.values.FakeHost;
@@ -163,13 +164,13 @@ class LiveAllreduceTest {
 
     @Test
     void anOlderLogIsReplayedByItsOwnRules() {
-        allreduce.version2 = true;
+        allreduce.rules = LogRules.VERSION_2;
         reduce(3, 0, 0, Long.MAX_VALUE);
         assertThat(reduce(3, 0, 0, 1, 2).isWaiting()).isTrue();
         allreduce.assertRefused(Status.FAILED, "sum of 3 parties, not the sum of 2", "reduce", 2, 1, 0, "sum", 1);
         allreduce.assertRefused(Status.BAD_ARGUMENT, "round 0, which holds", "reduce", 3, 1, 0, "sum", new long[2]);
         allreduce.assertRefused(Status.OVERFLOW, "round 0", "reduce", 3, 1, 0, "sum", new long[] {1});
-        allreduce.version2 = false;
+        allreduce.rules = LogRules.CURRENT;
         reduce(3, 1, 0, 1);
         assertThat(reduce(3, 2, 0, -2).value()).isEqualTo(new long[] {Long.MAX_VALUE - 1});
         assertThat(reduce(3, 0, 0, Long.MAX_VALUE).status()).isEqualTo(Status.OK);

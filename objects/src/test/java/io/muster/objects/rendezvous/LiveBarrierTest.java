@@ -2,6 +2,7 @@ package io.muster.objects.rendezvous;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.FakeHost;
 import io.muster.objects.values.FakeHost.Reply;
 import io.muster.protocol.Status;
@@ -46,7 +47,7 @@ class LiveBarrierTest {
 
     @Test
     void entriesOfVersion1KeepTheirFixedFleet() {
-        barrier.version1 = true;
+        barrier.rules = LogRules.VERSION_1;
         barrier.send("await", 2, "ada", 0);
         barrier.send("await", 2, "bob", 0);
         barrier.assertRefused(Status.FAILED, "not one of the barrier's 2 parties", "await", 2, "cyd", 1);

@@ -2,6 +2,7 @@ package io.muster.objects.simple;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.CombinerTest;
 import io.muster.objects.core.Partial;
@@ -50,7 +51,7 @@ class StoredValuesTest {
     @Test
     void version1RoundsAfterEverySumAndLeavesOutWhatASparseVectorDoes() {
         for (int length : new int[] {3, 2000}) {
-            map.version1 = true;
+            map.rules = LogRules.VERSION_1;
             double[] expected = random.doubles(length).toArray();
             expected[0] = -0.0;
             map.call("put", "k", expected);
@@ -149,7 +150,7 @@ class StoredValuesTest {
 
     @Test
     void version2ReservesALayerForEachChunkThatASparseTermDeepens() {
-        map.version2 = true;
+        map.rules = LogRules.VERSION_2;
         map.call("set", "k", new double[1 << 17]);
         map.reserved = 0;
         for (double value : new double[] {1, 0x1p-100, 0x1p-200, 0x1p-200}) {

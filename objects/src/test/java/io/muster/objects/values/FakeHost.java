@@ -2,6 +2,7 @@ package io.muster.objects.values;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
@@ -45,8 +46,7 @@ public final class FakeHost implements Context {
     public final TreeMap<Long, Reply> waiting = new TreeMap<>();
     public final List<String> wakes = new ArrayList<>();
     public LiveObject object;
-    public boolean version1;
-    public boolean version2;
+    public LogRules rules = LogRules.CURRENT;
     public long reserved;
     private long now;
     private long alarm = -1;
@@ -173,13 +173,8 @@ public final class FakeHost implements Context {
         }
 
         @Override
-        public boolean isVersion1() {
-            return version1;
-        }
-
-        @Override
-        public boolean isBeforeVersion3() {
-            return version1 || version2;
+        public LogRules rules() {
+            return rules;
         }
 
         @Override

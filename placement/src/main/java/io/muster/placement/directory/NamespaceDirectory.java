@@ -211,7 +211,7 @@ final class NamespaceDirectory implements LiveObject {
     private void create(Arguments in, Invocation call) {
         String name = in.text("NAME");
         long ttlMillis = in.hasMore() ? ttl(in) : NEVER;
-        long quota = in.hasMore() && !call.isVersion1() ? quota(in) : LIFTED;
+        long quota = in.hasMore() && call.rules().hasQuotas() ? quota(in) : LIFTED;
         in.end();
         if (name.isEmpty() || name.contains("/") || name.getBytes(StandardCharsets.UTF_8).length > MAX_NAME_BYTES) {
             throw new Refusal(
@@ -327,7 +327,7 @@ final class NamespaceDirectory implements LiveObject {
             if (generations.contains(namespace.generation())) {
                 byName.remove(namespace.name());
                 byExpiry.remove(namespace);
-                if (!call.isVersion1()) {
+                if (call.rules().remembersDroppedNames()) {
                     droppedNames.add(namespace.name());
                 }
             }

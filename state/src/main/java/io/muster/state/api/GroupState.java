@@ -19,8 +19,8 @@ public interface GroupState {
     /** The first slot past those owned. */
     int end();
 
-    /** Comes before each {@link #advance}: the entry's room, or null for an entry of version 1. */
-    void allow(@Nullable Room room);
+    /** Comes before each {@link #advance}, with the entry's room and rules. */
+    void allow(Room room);
 
     /**
      * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number

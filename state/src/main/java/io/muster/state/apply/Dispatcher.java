@@ -121,7 +121,7 @@ public final class Dispatcher {
         if (object != null
                 && object.live instanceof LiveObject.Collective collective
                 && call.type().toString().equals(object.live.type().name())
-                && !host.isBeforeVersion3()) {
+                && host.rules().failsRounds()) {
             ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
             String cause = new String(refusal, 1, refusal.length - 1, UTF_8);
             host.change(space, key, object, replies, context -> collective.onRefusal(arguments, cause, context));

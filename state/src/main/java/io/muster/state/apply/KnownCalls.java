@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -126,7 +127,7 @@ final class KnownCalls {
 
     /** Older logs are replayed as they ran, when such a worker went on until a call was in doubt. */
     private boolean outlivedUpgrade(Clients clients, CallView call) {
-        return SharedNumbers.isRerunOfVersion1(clients, call) && !account.isBeforeVersion3();
+        return SharedNumbers.isRerunOfVersion1(clients, call) && account.rules() == LogRules.CURRENT;
     }
 
     private @Nullable Clients clientsOfOtherKinds(CallView call) {

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
@@ -221,7 +222,7 @@ public final class ObjectHost implements Invocation {
         wakeAll(Status.DELETED.result("the object was deleted"));
         wakeAt(-1);
         applyTimer();
-        if (!isVersion1()) {
+        if (rules().retiresNumbers()) {
             clocks.retire(target.live.highestNumber());
         }
         snapshots.onRemoved(target.weight);
@@ -231,7 +232,7 @@ public final class ObjectHost implements Invocation {
 
     /** Whether an entry of version 1 put off the rest of its calls here. */
     boolean hasSpentLegacyBudget() {
-        return isVersion1() && budget.isSpent();
+        return !rules().countsRoom() && budget.isSpent();
     }
 
     /** Once a call has been answered: a large result may be a copy that nothing else holds. */
@@ -290,13 +291,8 @@ public final class ObjectHost implements Invocation {
     }
 
     @Override
-    public boolean isVersion1() {
-        return account.isVersion1();
-    }
-
-    @Override
-    public boolean isBeforeVersion3() {
-        return account.isBeforeVersion3();
+    public LogRules rules() {
+        return account.rules();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.CallHeader;
@@ -8,7 +9,6 @@ import io.muster.protocol.Status;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Room;
 import io.muster.state.records.ResultPool;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks each call against its log entry's {@link Room}. A call that adds no more than about its own size has been paid
@@ -40,8 +40,7 @@ final class RoomAccount {
 
     private final GroupClocks clocks;
 
-    /** Null while an entry of version 1 is applied, which knew only whether a node was full. */
-    private @Nullable Room room = Room.UNLIMITED;
+    private Room room = Room.UNLIMITED;
 
     private long putOffBytes;
 
@@ -62,26 +61,21 @@ final class RoomAccount {
         this.clocks = clocks;
     }
 
-    void allow(@Nullable Room entryRoom) {
+    void allow(Room entryRoom) {
         room = entryRoom;
     }
 
-    boolean isVersion1() {
-        return room == null;
+    LogRules rules() {
+        return room.rules();
     }
 
-    boolean isBeforeVersion3() {
-        return room == null || room.version2();
-    }
-
-    /** Older entries told objects nothing of their room. */
     long freeForData() {
-        return room == null || room.version2() ? Long.MAX_VALUE : room.forData();
+        return rules().tellsObjectsTheirRoom() ? room.forData() : Long.MAX_VALUE;
     }
 
     /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */
     boolean refusesRestore(boolean full) {
-        return room == null ? full : room.diskLow() || room.forRecords() <= 0;
+        return rules().countsRoom() ? room.diskLow() || room.forRecords() <= 0 : full;
     }
 
     /** The sum of what the calls that were put off would have been charged. It is not replicated. */
@@ -116,14 +110,14 @@ final class RoomAccount {
 
     /** Throws {@link Refusal} if there is no room even for the call's record. */
     void admit(Purpose purpose) {
-        checked = purpose != Purpose.UNCHECKED;
+        checked = purpose != Purpose.UNCHECKED && rules().countsRoom();
         freeing = purpose == Purpose.FREEING;
         checkpoint = purpose == Purpose.CHECKPOINT;
         check(0, 0);
     }
 
     boolean isChecking() {
-        return room != null && checked;
+        return checked;
     }
 
     /** Throws {@link Refusal} if objects may not grow by so much. */
@@ -140,7 +134,7 @@ final class RoomAccount {
 
     /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
     void requireFree(long bytes) {
-        if (bytes > 0 && room != null && checked && !fits(room, data + bytes, data + bytes + records)) {
+        if (bytes > 0 && checked && !fits(data + bytes, data + bytes + records)) {
             throw shortage();
         }
     }
@@ -156,7 +150,7 @@ final class RoomAccount {
 
     /** Charges the call that has run. */
     void settle() {
-        if (room != null) {
+        if (rules().countsRoom()) {
             clocks.charged += Math.max(0, data + records - prepaid);
         }
         cancel();
@@ -185,8 +179,7 @@ final class RoomAccount {
     }
 
     private void check(long moreData, long moreRecords) {
-        Room limits = room;
-        if (limits == null || !checked) {
+        if (!checked) {
             return;
         }
         long total = data + moreData + records + moreRecords;
@@ -194,29 +187,29 @@ final class RoomAccount {
             return;
         }
         long charge = total - prepaid;
-        if (!fits(limits, data + moreData, total)) {
+        if (!fits(data + moreData, total)) {
             throw shortage();
         }
         // A node that is past its reserve grants nothing, so calls that free room would wait for ever.
         boolean needsGrant = !checkpoint && (!freeing || data + moreData > 0);
-        if (charge > 0 && needsGrant && charge > limits.ceiling() - clocks.charged) {
+        if (charge > 0 && needsGrant && charge > room.ceiling() - clocks.charged) {
             wasPutOff = true;
             putOffBytes += charge;
             throw shortage();
         }
     }
 
-    private boolean fits(Room limits, long allData, long total) {
-        long reserve = Math.max(0, limits.forRecords() - limits.forData());
+    private boolean fits(long allData, long total) {
+        long reserve = Math.max(0, room.forRecords() - room.forData());
         if (checkpoint) {
-            return total <= limits.forRecords() + (allData <= SMALL_CHECKPOINT_BYTES ? 2 * reserve : reserve);
+            return total <= room.forRecords() + (allData <= SMALL_CHECKPOINT_BYTES ? 2 * reserve : reserve);
         }
         if (freeing) {
             // An unnamed client's records go by themselves, so its calls can always empty a node.
-            return total <= limits.forRecords() + (allData == 0 ? reserve / 2 : 0) || (!named && allData == 0);
+            return total <= room.forRecords() + (allData == 0 ? reserve / 2 : 0) || (!named && allData == 0);
         }
-        return total <= limits.forRecords() - reserve / RESERVE_SHARES
-                && (allData == 0 || allData <= limits.forData())
+        return total <= room.forRecords() - reserve / RESERVE_SHARES
+                && (allData == 0 || allData <= room.forData())
                 && !(overQuota && (named || allData > 0));
     }
 

@@ -358,7 +358,7 @@ public final class StateMachine implements GroupState {
     }
 
     @Override
-    public void allow(@Nullable Room room) {
+    public void allow(Room room) {
         host.account.allow(room);
     }
 

@@ -1,5 +1,6 @@
 package io.muster.state.core;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -11,21 +12,24 @@ import io.muster.protocol.ByteWriter;
  * @param ceiling how far the group's count of charged bytes may rise; a call that would pass it is put off
  * @param forData the most that a call may add to objects; at 0 or below, the node is full
  * @param forRecords the same for records and results, which may also use a reserve
- * @param version2 whether it was read from an entry of version 2, whose calls must do what they did then
+ * @param rules those of the release that wrote the entry
  */
-public record Room(long ceiling, long forData, long forRecords, boolean diskLow, boolean version2) {
+public record Room(long ceiling, long forData, long forRecords, boolean diskLow, LogRules rules) {
     /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
     public static final int SLIGHT_BYTES = 256;
 
     private static final long NO_LIMIT = 1L << 61;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
 
+    /** Such an entry has no figures. */
+    public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, LogRules.VERSION_1);
+
     public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
-        this(ceiling, forData, forRecords, diskLow, false);
+        this(ceiling, forData, forRecords, diskLow, LogRules.CURRENT);
     }
 
     public Room asVersion2() {
-        return new Room(ceiling, forData, forRecords, diskLow, true);
+        return new Room(ceiling, forData, forRecords, diskLow, LogRules.VERSION_2);
     }
 
     public boolean isFull() {

@@ -9,6 +9,7 @@ import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
+import io.muster.state.core.Room;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -68,7 +69,7 @@ class LegacyEntryBudgetTest {
     }
 
     private static List<Status> inOneEntry(Replica replica, List<CallView> calls) {
-        replica.state.allow(null);
+        replica.state.allow(Room.OF_VERSION_1);
         replica.pass(1);
         return calls.stream()
                 .map(call -> Status.of(replica.inbox.results.get(replica.send(call))[0]))

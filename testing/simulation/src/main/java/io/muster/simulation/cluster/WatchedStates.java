@@ -298,7 +298,7 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public void allow(@Nullable Room room) {
+        public void allow(Room room) {
             if (room != null && (room.isFull() || room.forData() < AMPLE_BYTES)) {
                 history.roomRanShort();
             }
