@@ -35,7 +35,7 @@ final class FloorSweep {
         for (GroupReplica group : List.copyOf(groups.all())) {
             if (group.hasState() && !group.isBusy()) {
                 int start = group.state().start();
-                group.state().nextHolders().forEach(holder -> ask(start, holder));
+                group.state().view().nextHolders().forEach(holder -> ask(start, holder));
             }
         }
     }

@@ -239,7 +239,7 @@ public final class FakeCluster {
         for (FakeGroup group : now % 100 == 0 ? groups.values() : List.<FakeGroup>of()) {
             group.elect(this::reaches);
             if (group.primary >= 0) {
-                group.appliedIndex += group.state.millisUntilDue() <= 100 ? 1 : 0;
+                group.appliedIndex += group.state.view().millisUntilDue() <= 100 ? 1 : 0;
                 group.state.advance(100, now, replies);
                 nodes.get(group.primary).callsServed.merge(group.id(), group.callsPerSecond / 10, Long::sum);
             }

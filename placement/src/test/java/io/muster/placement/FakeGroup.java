@@ -92,7 +92,7 @@ public final class FakeGroup {
                 false,
                 List.of(),
                 false,
-                state.isRestoring(),
+                state.view().isRestoring(),
                 appliedIndex,
                 calls,
                 0,

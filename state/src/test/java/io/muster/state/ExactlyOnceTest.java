@@ -158,22 +158,22 @@ class ExactlyOnceTest {
     @Test
     void vanishedClientsAreForgottenInAFewBatchesAndTheirMemoryReturns() {
         group.send(named("w", 1).add("c"));
-        long before = group.state.bytes();
+        long before = group.state.view().bytes();
         for (int client = 0; client < 10_000; client++) {
             group.send(generated(client, 1).stamp(client).call("counter", "c", "claim", 1, Long.MAX_VALUE));
             group.pass(1);
         }
-        assertThat(group.state.bytes()).isGreaterThan(before + 1_000_000);
+        assertThat(group.state.view().bytes()).isGreaterThan(before + 1_000_000);
 
         assertThat(group.idle()).isBetween(10, 12);
-        assertThat(group.state.bytes()).isEqualTo(before);
+        assertThat(group.state.view().bytes()).isEqualTo(before);
         assertThat(group.call(named("w", 1).add("c"))).isEqualTo(1L);
     }
 
     @Test
     void aStampThatNoClockCouldReachLeavesNothingBehind() {
         assertThat(group.call(generated(1, 1).stamp(Long.MAX_VALUE).add("c"))).isEqualTo(Status.EXPIRED);
-        assertThat(group.state.bytes()).isZero();
+        assertThat(group.state.view().bytes()).isZero();
 
         // A cluster that restarts goes back to the time of its last entry, so an honest retry can be ahead.
         assertThat(group.call(generated(2, 1).stamp(10 * FORGET_MILLIS).add("c")))
@@ -237,7 +237,7 @@ class ExactlyOnceTest {
             group.send(named("w" + worker, 1).call("map", "m", "get", "k"));
         }
 
-        assertThat(group.state.bytes()).isLessThan(500_000);
-        assertThat(group.restored().state.bytes()).isLessThan(500_000);
+        assertThat(group.state.view().bytes()).isLessThan(500_000);
+        assertThat(group.restored().state.view().bytes()).isLessThan(500_000);
     }
 }

@@ -55,7 +55,7 @@ class LegacyFoldsTest {
     void everyMemberCountsTowardTheBusiestObjects() {
         group.send(merge(named("first", 1), 1));
         fold(named("a", 1), named("b", 1), named("c", 1));
-        assertThat(group.state.takeHottest()).containsExactly(new HotObject(0, "map", MAP, 3));
+        assertThat(group.state.view().takeHottest()).containsExactly(new HotObject(0, "map", MAP, 3));
     }
 
     @Test

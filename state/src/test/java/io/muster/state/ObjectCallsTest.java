@@ -27,7 +27,7 @@ class ObjectCallsTest {
         assertThat(group.call(reader().add("c"))).isEqualTo(Status.BAD_ARGUMENT);
         assertThat(group.call(logged().add("c"))).isEqualTo(Status.BAD_ARGUMENT);
 
-        assertThat(group.state.objectCount()).isZero();
+        assertThat(group.state.view().objectCount()).isZero();
     }
 
     @Test
@@ -50,7 +50,7 @@ class ObjectCallsTest {
             assertThat(replica.call(named("w", 4).call("odd", "o", "huge"))).isEqualTo(Status.TOO_LARGE);
         }
 
-        assertThat(group.state.millisUntilDue()).isEqualTo(Long.MAX_VALUE);
+        assertThat(group.state.view().millisUntilDue()).isEqualTo(Long.MAX_VALUE);
         assertThat(group.digest()).isEqualTo(twin.digest());
     }
 
@@ -70,7 +70,7 @@ class ObjectCallsTest {
         assertThat(directory.call(logged().call("$odd", "o", "stay"))).isEqualTo(WAITING);
         assertThat(directory.call(named("w", 1).call("$odd", "p", "self-wake"))).isEqualTo(true);
         assertThat(directory.call(logged().call("$odd", "o", "delete"))).isEqualTo(Status.NO_SUCH_METHOD);
-        assertThat(directory.restored().state.waiterCount()).isEqualTo(1);
+        assertThat(directory.restored().state.view().waiterCount()).isEqualTo(1);
     }
 
     @Test
@@ -79,9 +79,9 @@ class ObjectCallsTest {
             group.send(generated(1, i).floor(i).add(i % 4 == 1 ? "hot" : "cold" + i % 500));
         }
 
-        HotObject hottest = group.state.takeHottest().getFirst();
+        HotObject hottest = group.state.view().takeHottest().getFirst();
         assertThat(hottest.name()).isEqualTo("hot");
         assertThat(hottest.calls()).isBetween(3500L, 6500L);
-        assertThat(group.state.takeHottest()).isEmpty();
+        assertThat(group.state.view().takeHottest()).isEmpty();
     }
 }

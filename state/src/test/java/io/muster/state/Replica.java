@@ -87,8 +87,8 @@ public final class Replica {
     /** Advances whenever the state asks, until it asks no more, and returns how often that was. */
     public int idle() {
         int advances = 0;
-        for (; state.millisUntilDue() != Long.MAX_VALUE; advances++) {
-            pass(state.millisUntilDue());
+        for (; state.view().millisUntilDue() != Long.MAX_VALUE; advances++) {
+            pass(state.view().millisUntilDue());
         }
         return advances;
     }

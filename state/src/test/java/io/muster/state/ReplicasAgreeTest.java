@@ -58,8 +58,9 @@ class ReplicasAgreeTest {
             entry.applyTo(logged, loggedAnswers);
             entry.applyTo(imaged, imagedAnswers);
             sinceFreeze.add(entry);
-            assertThat(imaged.charges().total()).isEqualTo(logged.charges().total());
-            assertThat(imaged.millisUntilDue()).isEqualTo(logged.millisUntilDue());
+            assertThat(imaged.view().charges().total())
+                    .isEqualTo(logged.view().charges().total());
+            assertThat(imaged.view().millisUntilDue()).isEqualTo(logged.view().millisUntilDue());
         }
 
         void stepSnapshot() {
@@ -136,7 +137,7 @@ class ReplicasAgreeTest {
         return random.nextInt(5) > 0
                 ? Room.UNLIMITED
                 : new Room(
-                        state.charges().total() + random.nextInt(20_000),
+                        state.view().charges().total() + random.nextInt(20_000),
                         random.nextInt(20_000),
                         random.nextInt(30_000),
                         false);
@@ -165,20 +166,24 @@ class ReplicasAgreeTest {
     private void split(int slot) {
         Pair parent = groups.lowerEntry(slot).getValue();
         parent.abandonSnapshot();
-        long objects = parent.logged.objectCount();
-        long waiters = parent.logged.waiterCount();
+        long objects = parent.logged.view().objectCount();
+        long waiters = parent.logged.view().waiterCount();
         Pair child = new Pair(parent.logged.splitOff(slot), parent.imaged.splitOff(slot));
         groups.put(slot, child);
-        assertThat(parent.logged.objectCount() + child.logged.objectCount()).isEqualTo(objects);
-        assertThat(parent.logged.waiterCount() + child.logged.waiterCount()).isEqualTo(waiters);
+        assertThat(parent.logged.view().objectCount() + child.logged.view().objectCount())
+                .isEqualTo(objects);
+        assertThat(parent.logged.view().waiterCount() + child.logged.view().waiterCount())
+                .isEqualTo(waiters);
     }
 
     private void assertSameState() {
         for (Pair pair : groups.values()) {
             pair.abandonSnapshot();
             assertThat(Replica.digestOf(pair.imaged)).isEqualTo(Replica.digestOf(pair.logged));
-            assertThat(pair.imaged.objectCount()).isEqualTo(pair.logged.objectCount());
-            assertThat(pair.imaged.waiterCount()).isEqualTo(pair.logged.waiterCount());
+            assertThat(pair.imaged.view().objectCount())
+                    .isEqualTo(pair.logged.view().objectCount());
+            assertThat(pair.imaged.view().waiterCount())
+                    .isEqualTo(pair.logged.view().waiterCount());
         }
     }
 

@@ -99,7 +99,7 @@ class DeployedTypesTest {
         settle(1);
         assertThat(primary.answer(read)).isEqualTo(0L);
         assertThat(primary.answer(add)).isEqualTo(Status.DELETED);
-        assertThat(primary.state.objectCount()).isZero();
+        assertThat(primary.state.view().objectCount()).isZero();
     }
 
     @Test
@@ -135,7 +135,7 @@ class DeployedTypesTest {
         deploy(1);
         assertThat(call(Caller.generated(1, 1).limit(0).call("pot", "p", "take")))
                 .isEqualTo(Status.WAIT_LIMIT);
-        assertThat(primary.state.objectCount()).isZero();
+        assertThat(primary.state.view().objectCount()).isZero();
         assertThat(call(Caller.generated(1, 2).limit(0).call("pot", "p", "add", 1)))
                 .isEqualTo(1L);
     }
@@ -201,16 +201,16 @@ class DeployedTypesTest {
     void aCallThatAddsMuchWaitsUntilItsGroupIsGrantedRoomAndIsThenCharged() {
         deploy(1);
         long swell = primary.send(Caller.generated(1, 1).call("pot", "p", "swell"));
-        long charged = primary.state.charges().total();
+        long charged = primary.state.view().charges().total();
 
         byte[] putOff = primary.state.proposeOutcomes(1, Room.UNLIMITED.withCeiling(charged), () -> {});
         primary.state.applyOutcomes(new ByteReader(putOff), primary.inbox);
         assertThat(primary.answer(swell)).isEqualTo(Inbox.WAITING);
-        assertThat(primary.state.charges().putOff()).isGreaterThanOrEqualTo(100_000);
+        assertThat(primary.state.view().charges().putOff()).isGreaterThanOrEqualTo(100_000);
 
         settle(1);
         assertThat(primary.answer(swell)).isNull();
-        assertThat(primary.state.charges().total() - charged).isGreaterThanOrEqualTo(100_000);
+        assertThat(primary.state.view().charges().total() - charged).isGreaterThanOrEqualTo(100_000);
     }
 
     @Test
@@ -226,6 +226,6 @@ class DeployedTypesTest {
 
         assertThat(tags.stream().map(primary::answer)).containsExactly(null, Status.FULL, Status.FULL);
         assertThat(primary.answer(add)).isEqualTo(5L);
-        assertThat(primary.state.bytes()).isLessThan(150_000);
+        assertThat(primary.state.view().bytes()).isLessThan(150_000);
     }
 }

@@ -53,6 +53,6 @@ class StagedDeployedCallsTest extends StagingStory {
         apply(ticket);
         runDeployedCode();
         assertThat(apply(ticket)).asString().contains("cannot wait");
-        assertThat(replica.state.waiterCount()).isZero();
+        assertThat(replica.state.view().waiterCount()).isZero();
     }
 }

@@ -84,7 +84,7 @@ class RedisCallTest {
         assertThat(group.call(script(reader(), false, "INCR k"))).isEqualTo(Status.BAD_ARGUMENT);
         assertThat(group.call(generated(2, 1).call(RedisScript.TYPE, "k", RedisScript.METHOD, "junk")))
                 .isEqualTo(Status.BAD_ARGUMENT);
-        assertThat(group.state.objectCount()).isZero();
+        assertThat(group.state.view().objectCount()).isZero();
     }
 
     @Test
@@ -96,7 +96,7 @@ class RedisCallTest {
         assertThat(run("MGET k k")).startsWith("-ERR the reply is over");
         assertThat(replies(group.call(script(generated(2, 1), true, "GET k", "GET k", "STRLEN k", "DEL k"))))
                 .matches("\\$9437184 x+ (-NOREPLY the transaction ran[^-:]*){2} :1");
-        assertThat(group.state.objectCount()).isZero();
+        assertThat(group.state.view().objectCount()).isZero();
     }
 
     @Test

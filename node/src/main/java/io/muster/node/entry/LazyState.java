@@ -2,6 +2,7 @@ package io.muster.node.entry;
 
 import io.muster.replication.Entry;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.StateView;
 import io.muster.state.core.Replies;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +47,16 @@ public final class LazyState {
 
     private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow) {}
 
-    public record Size(long bytes, long objects, long waiters, GroupState.Charges charges, boolean restoring) {
-        public static final Size NONE = new Size(0, 0, 0, new GroupState.Charges(0, 0), false);
+    public record Size(long bytes, long objects, long waiters, StateView.Charges charges, boolean restoring) {
+        public static final Size NONE = new Size(0, 0, 0, new StateView.Charges(0, 0), false);
 
         private static Size of(GroupState state) {
             return new Size(
-                    state.bytes(), state.objectCount(), state.waiterCount(), state.charges(), state.isRestoring());
+                    state.view().bytes(),
+                    state.view().objectCount(),
+                    state.view().waiterCount(),
+                    state.view().charges(),
+                    state.view().isRestoring());
         }
     }
 

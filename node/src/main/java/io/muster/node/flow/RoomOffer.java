@@ -1,6 +1,6 @@
 package io.muster.node.flow;
 
-import io.muster.state.api.GroupState;
+import io.muster.state.api.StateView;
 import io.muster.state.core.Room;
 
 /** The room that one replica offers its group: a share of its node's, and a grant if calls have been put off. */
@@ -29,7 +29,7 @@ public final class RoomOffer {
         return room;
     }
 
-    public void observe(GroupState.Charges charges, long now) {
+    public void observe(StateView.Charges charges, long now) {
         charged = charges.total();
         if (charges.putOff() > putOff) {
             wantedCeiling = charged + Math.max(wantedBytes(now), charges.putOff() - putOff);

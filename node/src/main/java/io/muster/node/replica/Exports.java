@@ -11,7 +11,7 @@ public record Exports(Replicas groups) {
     public byte[] open(ByteReader arguments) {
         GroupReplica group = groups.find((int) number(arguments));
         long backup = number(arguments);
-        if (group == null || !group.hasState() || !group.state().isPausedFor(backup)) {
+        if (group == null || !group.hasState() || !group.state().view().isPausedFor(backup)) {
             return Status.FAILED.result("a group has moved, or its pause has run out");
         }
         groups.snapshots.export(group, backup);

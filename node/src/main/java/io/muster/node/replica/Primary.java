@@ -174,7 +174,7 @@ final class Primary {
             checkLeases(state, now);
         }
         long lastIndex = group.replica.log().lastIndex();
-        if (group.appliedIndex() == lastIndex && state.millisUntilDue() <= now - lastProposalAt) {
+        if (group.appliedIndex() == lastIndex && state.view().millisUntilDue() <= now - lastProposalAt) {
             proposeGathered();
         } else if (now >= nextAuditAt && lastIndex > auditedIndex) {
             leader.propose(Commands.audit());
@@ -193,7 +193,7 @@ final class Primary {
     }
 
     private void checkLeases(GroupState state, long now) {
-        for (List<?> lapsed : state.checkLeases(nextLeaseCheckAt == 0)) {
+        for (List<?> lapsed : state.view().checkLeases(nextLeaseCheckAt == 0)) {
             String range = Integer.toString(state.start());
             byte[] call = Envelopes.unawaited(
                     services.self(),

@@ -118,7 +118,7 @@ public final class Replicas {
         return all().stream()
                 .filter(group -> group.isPrimary() && group.hasState())
                 .filter(group -> !group.isBusy())
-                .flatMap(group -> group.state().looseEnds().stream())
+                .flatMap(group -> group.state().view().looseEnds().stream())
                 .toList();
     }
 

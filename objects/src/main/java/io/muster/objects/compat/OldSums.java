@@ -14,7 +14,7 @@ enum OldSums implements Sums {
         @Override
         public void merge(Total total, Accumulator into) {
             if (total.isFloatingSum()) {
-                into.addRounding((Operand) total.terms().getFirst());
+                into.addRounding((Operand) total.terms().get(0));
             } else {
                 total.mergeInto(into);
             }

@@ -181,10 +181,10 @@ class NamespaceDirectoryTest {
         cluster.begin(NAMESPACES, "drop", "going");
 
         cluster.directory().state = cluster.copyOfDirectory();
-        assertThat(cluster.directory().state.waiterCount()).isOne();
+        assertThat(cluster.directory().state.view().waiterCount()).isOne();
 
         cluster.runUntil(() -> statuses(2).stream().allMatch(Status.NO_NAMESPACE::equals));
-        cluster.runUntil(() -> cluster.directory().state.waiterCount() == 0);
+        cluster.runUntil(() -> cluster.directory().state.view().waiterCount() == 0);
         assertThat(cluster.call(NAMESPACES, "create", "next")).isEqualTo(3L);
         assertThat(cluster.join()).isEqualTo(4);
         cluster.run(61_000);

@@ -70,7 +70,7 @@ public final class Monitor {
         // The rounds that the log has replayed were counted before the restart.
         nodeThread.execute(() -> node.replicas().stream()
                 .filter(GroupReplica::hasState)
-                .forEach(group -> group.state().takeRounds()));
+                .forEach(group -> group.state().view().takeRounds()));
         ownThread.every(TimeUnit.SECONDS.toMillis(Activity.PERIOD_SECONDS), this::endPeriod);
     }
 
@@ -110,7 +110,7 @@ public final class Monitor {
     private void takeRounds() {
         for (GroupReplica group : node.replicas()) {
             List<RoundSummary> taken =
-                    group.hasState() && !group.isBusy() ? group.state().takeRounds() : List.of();
+                    group.hasState() && !group.isBusy() ? group.state().view().takeRounds() : List.of();
             if (!taken.isEmpty() && group.report().primary() == node.id()) {
                 taken.forEach(rounds::add);
             }
@@ -122,7 +122,7 @@ public final class Monitor {
         List<HotObject> led = new ArrayList<>();
         for (GroupReplica group : node.replicas()) {
             List<HotObject> taken =
-                    group.hasState() && !group.isBusy() ? group.state().takeHottest() : List.of();
+                    group.hasState() && !group.isBusy() ? group.state().view().takeHottest() : List.of();
             if (group.report().primary() == node.id()) {
                 led.addAll(taken);
             }

@@ -19,6 +19,8 @@ public interface GroupState {
     /** The first slot past those owned. */
     int end();
 
+    StateView view();
+
     /** Comes before each {@link #advance}, with the entry's room and rules. */
     void allow(Room room);
 
@@ -30,9 +32,6 @@ public interface GroupState {
      * @param clusterTime the primary's reading of the clock that stamps come from
      */
     void advance(long elapsedMillis, long clusterTime, Replies replies);
-
-    /** Group time until {@link #advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
-    long millisUntilDue();
 
     /** The highest cluster time that {@link #advance} has been given. */
     long clusterTime();
@@ -85,58 +84,14 @@ public interface GroupState {
         return null;
     }
 
-    /**
-     * For the primary, every {@code WaitLeases.RENEW_EVERY_MILLIS}: the arguments of the {@code WaitLeases.LAPSE_METHOD} calls
-     * that it should log. It changes nothing that is replicated.
-     *
-     * @param renewAll for a new primary, which has not been hearing from the clients
-     */
-    List<List<?>> checkLeases(boolean renewAll);
-
-    /** Some of the named clients that hold much, and others at the next call. It changes nothing that is replicated. */
-    List<ResultHolder> nextHolders();
-
-    /** For the primary: the batches of tasks that need its help. It changes nothing. */
-    List<LooseEnd> looseEnds();
-
     /** Applies what a primary's {@link #proposeOutcomes} returned, once it is committed. */
     default void applyOutcomes(ByteReader rounds, Replies replies) {}
 
     /** Gives up the slots from {@code slot} on, with their objects, records and waiters. No snapshot may be open. */
     GroupState splitOff(int slot);
 
-    /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
-    default boolean isPausedFor(long backup) {
-        return false;
-    }
-
-    /** Whether a restore has begun and not finished, so that the group takes no calls. */
-    boolean isRestoring();
-
     /** Opens a snapshot of the state as it is now, in about constant time. Only one may be open. */
     Snapshot freeze();
-
-    /** An estimate of the heap held, in constant time. */
-    long bytes();
-
-    Charges charges();
-
-    long objectCount();
-
-    long waiterCount();
-
-    /** The few busiest objects since this was last asked, busiest first. It is a sample, and not replicated. */
-    List<HotObject> takeHottest();
-
-    /** For each namespace, the rounds that have ended since this was last called. */
-    List<RoundSummary> takeRounds();
-
-    /**
-     * The bytes that count toward a {@link Room}'s ceiling.
-     *
-     * @param putOff what the calls that this replica has put off would have added; it is not replicated
-     */
-    record Charges(long total, long putOff) {}
 
     /** The state at one instant, written out a little at a time between calls. */
     interface Snapshot {

@@ -57,7 +57,7 @@ public final class Floors {
         return method.equals(call.isRead() ? ASK_METHOD : RAISE_METHOD);
     }
 
-    /** As {@code GroupState.nextHolders}. */
+    /** As {@code StateView.nextHolders}. */
     List<ResultHolder> nextHolders() {
         List<ResultHolder> holders = new ArrayList<>();
         List<Client> clients = new ArrayList<>();

@@ -47,7 +47,7 @@ public final class WaitLeases {
         return leased ? Long.hashCode(Client.keyOf(call) + call.namespace()) | 1 : 0;
     }
 
-    /** As {@code GroupState.checkLeases}. */
+    /** As {@code StateView.checkLeases}. */
     static List<List<?>> check(GroupNamespaces namespaces, boolean renewAll) {
         Set<Client> heard = new HashSet<>();
         forEachLeased(namespaces, (_, waits) -> {

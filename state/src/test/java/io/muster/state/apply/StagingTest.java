@@ -21,7 +21,7 @@ class StagingTest extends StagingStory {
         replica = new Replica(replica.state.splitOff(Slots.COUNT / 2)).restored();
         assertThat(apply(ticket)).isNull();
         assertThat(replica.counter(NAME)).isEqualTo(6L);
-        assertThat(replica.state.objectCount()).isEqualTo(1);
+        assertThat(replica.state.view().objectCount()).isEqualTo(1);
     }
 
     @Test
@@ -49,9 +49,11 @@ class StagingTest extends StagingStory {
         stage(write("counter", "add", 1));
         assertThat(apply(ticket)).isNull();
         assertThat(replica.counter(NAME)).isEqualTo(1L);
-        assertThat(replica.state.looseEnds()).isEmpty();
+        assertThat(replica.state.view().looseEnds()).isEmpty();
         replica.pass(StagedWrites.PATIENCE_MILLIS);
-        assertThat(replica.restored().state.looseEnds()).map(LooseEnd::batch).containsExactly(BATCH);
+        assertThat(replica.restored().state.view().looseEnds())
+                .map(LooseEnd::batch)
+                .containsExactly(BATCH);
     }
 
     @Test
@@ -61,7 +63,7 @@ class StagingTest extends StagingStory {
         assertThat(stage(write("value", "set", new byte[100_000]))).isEqualTo(Status.FULL);
         replica.state.allow(Room.UNLIMITED);
         Object ticket = stage(write("value", "set", new byte[100_000]));
-        assertThat(replica.state.bytes()).isGreaterThan(100_000);
+        assertThat(replica.state.view().bytes()).isGreaterThan(100_000);
         replica.state.allow(none);
         replica.full = true;
         assertThat(apply(ticket)).isNull();

@@ -127,7 +127,7 @@ class WithdrawalsTest {
     }
 
     private void checkLeases(boolean renewAll) {
-        for (List<?> lapsed : group.state.checkLeases(renewAll)) {
+        for (List<?> lapsed : group.state.view().checkLeases(renewAll)) {
             group.send(Caller.logged().call("$range", "0", WaitLeases.LAPSE_METHOD, lapsed.toArray()));
         }
     }

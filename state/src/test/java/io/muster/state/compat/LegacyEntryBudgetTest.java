@@ -30,7 +30,7 @@ class LegacyEntryBudgetTest {
                 .contains(Status.LATER)
                 .filteredOn(Status.OK::equals)
                 .hasSize(32);
-        assertThat(group.state.bytes()).isLessThan(40 * Footprint.ofArray(MIB));
+        assertThat(group.state.view().bytes()).isLessThan(40 * Footprint.ofArray(MIB));
 
         IntStream.range(0, 2).forEach(_ -> inOneEntry(group, merges));
         assertThat(inOneEntry(group, merges)).doesNotContain(Status.LATER);
@@ -52,7 +52,7 @@ class LegacyEntryBudgetTest {
                 .hasSize(58);
         inOneEntry(restored, calls);
 
-        assertThat(group.state.bytes()).isLessThan(40 * Footprint.ofArray(MIB));
+        assertThat(group.state.view().bytes()).isLessThan(40 * Footprint.ofArray(MIB));
         assertThat(restored.digest()).isEqualTo(group.digest());
     }
 

@@ -34,8 +34,8 @@ class RoomTest {
         allow(new Room(10 * MIB, PLENTY, PLENTY, false));
 
         assertThat(merges.stream().map(group::call)).contains(Status.LATER);
-        assertThat(group.state.bytes()).isLessThan(10 * MIB);
-        assertThat(group.state.charges().putOff()).isGreaterThan(90 * MIB);
+        assertThat(group.state.view().bytes()).isLessThan(10 * MIB);
+        assertThat(group.state.view().charges().putOff()).isGreaterThan(90 * MIB);
 
         allow(Room.UNLIMITED);
         assertThat(merges.stream().map(group::call)).doesNotContain(Status.LATER);
@@ -63,7 +63,7 @@ class RoomTest {
                 .isEqualTo(Status.NO_ROOM);
         assertThat(group.call(named("w", 1).call("queue", "q", "put", (Object) new byte[100])))
                 .isEqualTo(1L);
-        assertThat(group.state.objectCount()).isEqualTo(1);
+        assertThat(group.state.view().objectCount()).isEqualTo(1);
     }
 
     @Test
@@ -117,7 +117,7 @@ class RoomTest {
             group.send(generated(3, i).call("value", "v", "set", new byte[MIB + i]));
             group.send(named("reader", i).call("value", "v", "get"));
         }
-        assertThat(group.state.bytes()).isGreaterThan(20 * MIB);
+        assertThat(group.state.view().bytes()).isGreaterThan(20 * MIB);
 
         GroupState.Snapshot snapshot = group.state.freeze();
         while (snapshot.nextChunk() != null) {
@@ -153,7 +153,7 @@ class RoomTest {
     void anAllreduceLetsGoOfOldTotalsBeforeTheyFillANode() {
         double[] vector = new double[MIB / Double.BYTES];
         for (int round = 0; round < 100; round++) {
-            long free = 24 * MIB - group.state.bytes();
+            long free = 24 * MIB - group.state.view().bytes();
             allow(new Room(PLENTY, free, free, false));
             assertThat(group.call(
                             generated(1, round + 1).call("allreduce", "a", "contribute", 1, 0, round, "sum", vector)))
@@ -173,7 +173,7 @@ class RoomTest {
         allow(new Room(MIB, PLENTY, PLENTY, false));
         assertThat(group.call(merge)).isEqualTo(Status.LATER);
 
-        allow(new Room(group.state.charges().putOff(), PLENTY, PLENTY, false));
+        allow(new Room(group.state.view().charges().putOff(), PLENTY, PLENTY, false));
         assertThat(group.call(merge)).isNull();
     }
 
@@ -202,10 +202,10 @@ class RoomTest {
         int sequence = 0;
         Object result = null;
         for (int exponent = -1000; exponent < 1000 && result == null; exponent += 100) {
-            allow(new Room(PLENTY, 10 * MIB - group.state.bytes(), PLENTY, false));
+            allow(new Room(PLENTY, 10 * MIB - group.state.view().bytes(), PLENTY, false));
             Arrays.fill(vector, Math.scalb(Math.PI, exponent));
             result = group.call(generated(1, ++sequence).call("map", "m", "merge", "k", vector));
-            assertThat(group.state.bytes()).isLessThanOrEqualTo(10 * MIB);
+            assertThat(group.state.view().bytes()).isLessThanOrEqualTo(10 * MIB);
         }
         assertThat(result).isEqualTo(Status.FULL);
         assertThat(sequence).isGreaterThan(2);

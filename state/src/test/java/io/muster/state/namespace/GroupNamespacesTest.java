@@ -42,7 +42,7 @@ class GroupNamespacesTest {
         assertThat(group.range("seal", 3)).isEqualTo((long) Slots.COUNT);
         group.pass(20);
         assertThat(group.answer(waiter)).isEqualTo(WAITING);
-        assertThat(group.state.millisUntilDue()).isEqualTo(Long.MAX_VALUE);
+        assertThat(group.state.view().millisUntilDue()).isEqualTo(Long.MAX_VALUE);
         assertThat(group.answer(group.retry(add))).isEqualTo(Status.LATER);
         assertThat(group.restored().call(add)).isEqualTo(Status.LATER);
         assertThat(group.call(reader().in(3).call("counter", "c", "get"))).isEqualTo(Status.LATER);
@@ -51,7 +51,10 @@ class GroupNamespacesTest {
         group.range("seal", 3);
         assertThat(group.answer(waiter)).isEqualTo(Status.NO_NAMESPACE);
         assertThat(group.restored().call(add)).isEqualTo(Status.NO_NAMESPACE);
-        assertThat(List.of(group.state.bytes(), group.state.objectCount(), group.state.waiterCount()))
+        assertThat(List.of(
+                        group.state.view().bytes(),
+                        group.state.view().objectCount(),
+                        group.state.view().waiterCount()))
                 .containsOnly(0L);
     }
 

@@ -16,15 +16,15 @@ class RoundTimesTest {
         group.send(named("w", 1).in(2).await("b", 2));
         group.pass(300);
         group.send(named("x", 1).in(2).await("b", 2));
-        assertThat(group.state.takeRounds()).containsExactly(new RoundSummary(2, 1, 300, 300));
+        assertThat(group.state.view().takeRounds()).containsExactly(new RoundSummary(2, 1, 300, 300));
 
         for (int round = 2; round <= 3; round++) {
             group.pass(1000L * round);
             group.send(named("w", round).in(2).await("b", 2));
             group.send(named("x", round).in(2).await("b", 2));
         }
-        assertThat(group.state.takeRounds()).containsExactly(new RoundSummary(2, 2, 5000, 3000));
-        assertThat(group.state.takeRounds()).isEmpty();
+        assertThat(group.state.view().takeRounds()).containsExactly(new RoundSummary(2, 2, 5000, 3000));
+        assertThat(group.state.view().takeRounds()).isEmpty();
     }
 
     @Test
@@ -33,6 +33,6 @@ class RoundTimesTest {
         Replica restored = group.restored();
         restored.pass(300);
         restored.send(named("x", 1).in(2).await("b", 2));
-        assertThat(restored.state.takeRounds()).isEmpty();
+        assertThat(restored.state.view().takeRounds()).isEmpty();
     }
 }

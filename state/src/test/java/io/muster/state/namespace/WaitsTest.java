@@ -59,7 +59,7 @@ class WaitsTest {
     void aPartyWhoseLimitPassedFirstDoesNotCount() {
         CallView wait = generated(1, 1).limit(50).await("b", 2);
         long tag = group.send(wait);
-        assertThat(group.state.millisUntilDue()).isEqualTo(50);
+        assertThat(group.state.view().millisUntilDue()).isEqualTo(50);
         group.pass(49);
         assertThat(group.answer(tag)).isEqualTo(WAITING);
         group.pass(1);
@@ -88,14 +88,14 @@ class WaitsTest {
         waits.forEach(group::send);
         Replica heir = group.restored();
         List<Long> attached = waits.subList(0, 3000).stream().map(heir::retry).toList();
-        assertThat(heir.state.waiterCount()).isEqualTo(5999);
+        assertThat(heir.state.view().waiterCount()).isEqualTo(5999);
         assertThat(heir.inbox.results).isEmpty();
 
         assertThat(heir.call(generated(6000, 1).await("b", 6000))).isEqualTo(0L);
 
         assertThat(attached.stream().map(heir::answer)).containsOnly(0L);
         assertThat(waits.stream().map(heir::call)).containsOnly(0L);
-        assertThat(heir.state.waiterCount()).isZero();
+        assertThat(heir.state.view().waiterCount()).isZero();
     }
 
     @Test
@@ -131,8 +131,8 @@ class WaitsTest {
         long patient = group.send(named("w", 4).call("semaphore", name, "acquire", 1));
 
         GroupState child = group.state.splitOff(Slots.COUNT / 2);
-        assertThat(group.state.waiterCount()).isZero();
-        assertThat(group.state.millisUntilDue()).isEqualTo(Long.MAX_VALUE);
+        assertThat(group.state.view().waiterCount()).isZero();
+        assertThat(group.state.view().millisUntilDue()).isEqualTo(Long.MAX_VALUE);
         group.state = child;
 
         assertThat(group.idle()).isEqualTo(2);
@@ -147,6 +147,6 @@ class WaitsTest {
 
         assertThat(group.answer(kept)).isEqualTo(WAITING);
         assertThat(group.call(named("w", 2).call("odd", "o", "self-wake"))).isEqualTo(true);
-        assertThat(group.state.waiterCount()).isEqualTo(1);
+        assertThat(group.state.view().waiterCount()).isEqualTo(1);
     }
 }

@@ -69,7 +69,7 @@ class PositionNumbersTest {
     @Test
     void aCheckpointFreesEveryRecordAndRefusesTheCallsBeforeIt() {
         group.call(change(1, 1).add("c"));
-        long withOneRecord = group.state.bytes();
+        long withOneRecord = group.state.view().bytes();
         for (int count = 2; count <= 1000; count++) {
             group.call(change(count, count).add("c"));
             group.call(read(count, 1, count));
@@ -77,7 +77,7 @@ class PositionNumbersTest {
         group = group.restored();
         assertThat(group.call(change(500, 500).add("c"))).isEqualTo(500L);
         assertThat(group.call(changeAfterCheckpoint(1002, 1).add("c"))).isEqualTo(1001L);
-        assertThat(group.state.bytes()).isEqualTo(withOneRecord);
+        assertThat(group.state.view().bytes()).isEqualTo(withOneRecord);
         assertThat(group.call(change(500, 500).add("c"))).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(read(1, 1, 1))).isEqualTo(Status.SUPERSEDED);
     }
@@ -163,7 +163,7 @@ class PositionNumbersTest {
         group.send(again);
         group = group.restored();
         long waiter = group.retry(again);
-        assertThat(group.state.waiterCount()).isEqualTo(1);
+        assertThat(group.state.view().waiterCount()).isEqualTo(1);
         group.call(Caller.generated(1, 3).call("semaphore", "s", "release", 2));
         assertThat(group.answer(waiter)).isEqualTo(1L);
         assertThat(group.call(Caller.generated(3, 1).call("semaphore", "s", "reacquire", 1, 1)))
@@ -196,14 +196,14 @@ class PositionNumbersTest {
         group.call(poll);
         CallView save = change(3, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + 4, 0);
         group.call(save);
-        assertThat(group.state.nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
+        assertThat(group.state.view().nextHolders()).singleElement().matches(holder -> holder.floor() == 1);
         assertThat(group.call(Caller.reader().call(Operation.RANGE_TYPE, "0", Floors.ASK_METHOD, 0, ADA)))
                 .isEqualTo(4L);
 
         assertThat(group.call(raiseFloor(4))).isEqualTo(true);
 
-        assertThat(group.state.bytes()).isLessThan(10_000);
-        assertThat(group.state.nextHolders()).isEmpty();
+        assertThat(group.state.view().bytes()).isLessThan(10_000);
+        assertThat(group.state.view().nextHolders()).isEmpty();
         assertThat(group.restored().call(poll)).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(save)).as("a retry of the checkpoint").isNull();
     }

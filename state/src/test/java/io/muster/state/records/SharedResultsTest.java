@@ -30,7 +30,7 @@ class SharedResultsTest {
 
         long values = 2L * KEYS * VALUE_BYTES;
         long records = 20L * 2 * KEYS * 50;
-        assertThat(restored.state.bytes()).isBetween(values, 3 * values / 2 + 2 * records);
+        assertThat(restored.state.view().bytes()).isBetween(values, 3 * values / 2 + 2 * records);
         assertThat(Replica.drain(restored.state.freeze()).stream()
                         .mapToLong(chunk -> chunk.length)
                         .sum())

@@ -50,8 +50,8 @@ class CopyOnWriteTest {
         assertThat(snapshot.digest()).isEqualTo(digest);
         Replica restored = new Replica(Replica.restore(chunks));
         assertThat(restored.digest()).isEqualTo(digest);
-        assertThat(restored.state.objectCount()).isEqualTo(160_000);
-        assertThat(group.state.objectCount()).isEqualTo(240_000);
+        assertThat(restored.state.view().objectCount()).isEqualTo(160_000);
+        assertThat(group.state.view().objectCount()).isEqualTo(240_000);
     }
 
     @Test
@@ -102,7 +102,7 @@ class CopyOnWriteTest {
         group.pass(2 * FORGET_MILLIS);
         twin.pass(2 * FORGET_MILLIS);
 
-        assertThat(group.state.millisUntilDue()).isZero();
+        assertThat(group.state.view().millisUntilDue()).isZero();
         assertThat(twin.digest()).isEqualTo(group.digest());
     }
 
@@ -135,7 +135,7 @@ class CopyOnWriteTest {
         for (int trial = 0; trial < 30_000; trial++) {
             try {
                 Replica restored = new Replica(Replica.restore(List.of(damage(chunk, random))));
-                assertThat(restored.state.objectCount()).isPositive();
+                assertThat(restored.state.view().objectCount()).isPositive();
                 restored.pass(FORGET_MILLIS);
             } catch (MalformedException e) {
                 refused++;

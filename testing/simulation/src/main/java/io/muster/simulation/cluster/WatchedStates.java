@@ -6,11 +6,8 @@ import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HotObject;
-import io.muster.state.api.LooseEnd;
 import io.muster.state.api.Objection;
-import io.muster.state.api.ResultHolder;
-import io.muster.state.api.RoundSummary;
+import io.muster.state.api.StateView;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -121,12 +118,12 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public void apply(Envelope envelope, boolean full, Replies replies) {
             reportBeginning(envelope);
-            long waiters = state.waiterCount();
+            long waiters = state.view().waiterCount();
             state.apply(envelope, full, replies);
             Moment ofTasks = MOMENTS_OF_TASKS.get(envelope.call().method().toString());
             if (ofTasks != null) {
                 machine.reached(ofTasks);
-            } else if (state.waiterCount() < waiters) {
+            } else if (state.view().waiterCount() < waiters) {
                 machine.reached(Moment.RELEASE);
             } else if (envelope.call().isSystem() && start() != Slots.DIRECTORY) {
                 machine.reached(Moment.RANGE_CALL);
@@ -136,9 +133,9 @@ final class WatchedStates implements GroupState.Factory {
         @Override
         public Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
             members.forEach(WatchedStates.this::reportBeginning);
-            long waiters = state.waiterCount();
+            long waiters = state.view().waiterCount();
             Combined outcome = state.applyCombined(members, total, full, replies);
-            if (state.waiterCount() > waiters + 1) {
+            if (state.view().waiterCount() > waiters + 1) {
                 machine.count("combined contributions parked");
             }
             if (members.size() > 1) {
@@ -178,44 +175,14 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public List<List<?>> checkLeases(boolean renewAll) {
-            return state.checkLeases(renewAll);
-        }
-
-        @Override
-        public List<LooseEnd> looseEnds() {
-            return state.looseEnds();
-        }
-
-        @Override
-        public List<ResultHolder> nextHolders() {
-            return state.nextHolders();
-        }
-
-        @Override
         public void applyOutcomes(ByteReader rounds, Replies replies) {
             state.applyOutcomes(rounds, replies);
-        }
-
-        @Override
-        public boolean isPausedFor(long backup) {
-            return state.isPausedFor(backup);
         }
 
         @Override
         public GroupState splitOff(int slot) {
             machine.reached(Moment.SPLIT);
             return new Watched(state.splitOff(slot));
-        }
-
-        @Override
-        public boolean isRestoring() {
-            return state.isRestoring();
-        }
-
-        @Override
-        public long objectCount() {
-            return state.objectCount();
         }
 
         @Override
@@ -250,6 +217,11 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
+        public StateView view() {
+            return state.view();
+        }
+
+        @Override
         public int start() {
             return state.start();
         }
@@ -268,11 +240,6 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public long millisUntilDue() {
-            return state.millisUntilDue();
-        }
-
-        @Override
         public long clusterTime() {
             return state.clusterTime();
         }
@@ -283,36 +250,11 @@ final class WatchedStates implements GroupState.Factory {
         }
 
         @Override
-        public List<RoundSummary> takeRounds() {
-            return state.takeRounds();
-        }
-
-        @Override
-        public List<HotObject> takeHottest() {
-            return state.takeHottest();
-        }
-
-        @Override
-        public long bytes() {
-            return state.bytes();
-        }
-
-        @Override
         public void allow(Room room) {
-            if (room != null && (room.isFull() || room.forData() < AMPLE_BYTES)) {
+            if (room.isFull() || room.forData() < AMPLE_BYTES) {
                 history.roomRanShort();
             }
             state.allow(room);
-        }
-
-        @Override
-        public Charges charges() {
-            return state.charges();
-        }
-
-        @Override
-        public long waiterCount() {
-            return state.waiterCount();
         }
     }
 }

@@ -77,8 +77,8 @@ public final class TaskRun implements Workload {
                 .map(Machine::running)
                 .filter(Objects::nonNull)
                 .flatMap(running -> running.node().replicas().stream())
-                .anyMatch(
-                        group -> group.hasState() && !group.state().looseEnds().isEmpty());
+                .anyMatch(group ->
+                        group.hasState() && !group.state().view().looseEnds().isEmpty());
     }
 
     private void launch() {

@@ -80,7 +80,7 @@ class TaskStoriesTest extends CombiningStory {
     private long objectsOnA() {
         return a.running().node().replicas().stream()
                 .filter(group -> group.id() != Slots.DIRECTORY)
-                .mapToLong(group -> group.state().objectCount())
+                .mapToLong(group -> group.state().view().objectCount())
                 .sum();
     }
 

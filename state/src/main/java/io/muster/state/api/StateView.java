@@ -1,0 +1,52 @@
+package io.muster.state.api;
+
+import io.muster.state.core.Room;
+import java.util.List;
+
+/** What a node can ask about a {@link GroupState}, on the thread that owns it. Nothing that is replicated changes. */
+public interface StateView {
+    /** Group time until {@link GroupState#advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
+    long millisUntilDue();
+
+    /**
+     * For the primary, every {@code WaitLeases.RENEW_EVERY_MILLIS}: the arguments of the {@code WaitLeases.LAPSE_METHOD} calls
+     * that it should log.
+     *
+     * @param renewAll for a new primary, which has not been hearing from the clients
+     */
+    List<List<?>> checkLeases(boolean renewAll);
+
+    /** Some of the named clients that hold much, and others at the next call. */
+    List<ResultHolder> nextHolders();
+
+    /** For the primary: the batches of tasks that need its help. */
+    List<LooseEnd> looseEnds();
+
+    /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
+    boolean isPausedFor(long backup);
+
+    /** Whether a restore has begun and not finished, so that the group takes no calls. */
+    boolean isRestoring();
+
+    /** An estimate of the heap held, in constant time. */
+    long bytes();
+
+    Charges charges();
+
+    long objectCount();
+
+    long waiterCount();
+
+    /** The few busiest objects since this was last asked, busiest first. It is a sample, and not replicated. */
+    List<HotObject> takeHottest();
+
+    /** For each namespace, the rounds that have ended since this was last called. */
+    List<RoundSummary> takeRounds();
+
+    /**
+     * The bytes that count toward a {@link Room}'s ceiling.
+     *
+     * @param putOff what the calls that this replica has put off would have added; it is not replicated
+     */
+    record Charges(long total, long putOff) {}
+}

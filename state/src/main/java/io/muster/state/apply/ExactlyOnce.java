@@ -1,0 +1,228 @@
+package io.muster.state.apply;
+
+import io.muster.objects.core.LiveObject;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.TaskCalls;
+import io.muster.state.api.GroupState.Combined;
+import io.muster.state.core.Replies;
+import io.muster.state.core.Slots;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.namespace.Waiter;
+import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
+import io.muster.state.records.Clients;
+import io.muster.state.records.CombinedMembers;
+import io.muster.state.records.Envelope;
+import io.muster.state.records.Refusals;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The one place that decides whether a client's call runs, alone or combined with others, and records how it ended. */
+final class ExactlyOnce {
+    /** A client is kept until cluster time has passed its stamp. A restart of every node can set that time back. */
+    private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
+
+    private static final byte[] AWAITS_ROOM = Status.LATER.result("the replicas have yet to set room aside");
+
+    private final GroupNamespaces namespaces;
+    private final ObjectHost host;
+    private final Dispatcher dispatcher;
+    private final Withdrawals withdrawals;
+    private final HotSampler sampler;
+    private final KnownCalls known;
+    private final CallRecord record = new CallRecord();
+
+    ExactlyOnce(Dispatcher dispatcher, Withdrawals withdrawals, HotSampler sampler) {
+        this.dispatcher = dispatcher;
+        this.withdrawals = withdrawals;
+        this.sampler = sampler;
+        namespaces = dispatcher.namespaces;
+        host = dispatcher.host;
+        known = new KnownCalls(namespaces, host.account);
+    }
+
+    void apply(Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
+        NamespaceState space = namespaces.change(call.namespace());
+        Clients clients = space.clients;
+        Client client = clients.find(envelope);
+        Waiter unwanted = call.isWithdrawal() ? known.waiterOf(client, envelope) : null;
+        if (unwanted != null) {
+            withdrawals.withdraw(space, unwanted, replies);
+        }
+        if (known.answerLogged(client, envelope, replies)) {
+            return;
+        }
+        if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED) {
+            envelope.answer(Withdrawals.VACATED, replies);
+            return;
+        }
+        if (isStampedFarAhead(call)) {
+            envelope.answer(Status.EXPIRED.result(Refusals.describe(call) + " is stamped over a day ahead"), replies);
+            return;
+        }
+        if (host.hasSpentLegacyBudget()) {
+            envelope.answer(Status.LATER.result("the calls before this one took much memory"), replies);
+            return;
+        }
+        if (client != null) {
+            clients.heardFrom(client, call);
+        }
+        if (!runs(space, client, envelope, full, replies)) {
+            byte[] refusal = refusalForWantOfRoom(space, call);
+            host.account.cancel();
+            if (Status.of(refusal[0]) != Status.FULL) {
+                envelope.answer(refusal, replies);
+                if (client != null) {
+                    clients.table.reweigh(client.key, client);
+                }
+                return;
+            }
+            dispatcher.reportRefusal(space, call, envelope.objectKey(), refusal, replies);
+            host.complete(refusal);
+        }
+        finish(space, client == null ? clients.create(call) : client, envelope, replies);
+        host.releaseResult();
+    }
+
+    /** For the system's own calls, which are safe to repeat. */
+    void applyUnrecorded(Envelope envelope, Replies replies) {
+        NamespaceState space = namespaces.change(envelope.call().namespace());
+        dispatcher.apply(space, envelope.call(), envelope.objectKey(), false, replies);
+        finish(space, null, envelope, replies);
+    }
+
+    boolean answerRetry(Envelope envelope, Replies replies) {
+        NamespaceState space = namespaces.find(envelope.call().namespace());
+        return known.answer(space == null ? null : space.clients.find(envelope), envelope, replies);
+    }
+
+    Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
+        Envelope first = members.getFirst();
+        if (!CombinedMembers.goTogether(members)) {
+            return Combined.REFUSED;
+        }
+        NamespaceState space = namespaces.change(first.call().namespace());
+        if (!areAllNew(space, members)) {
+            known.reportRepeats(space.clients, members, replies);
+            return Combined.NOT_NEW;
+        }
+        host.account.begin(first.call(), space.overQuota, members.size() * Client.bytesOfRecord(first.call(), true));
+        host.account.standFor(members.size(), total.remaining());
+        host.combineNext(total, members.size());
+        boolean ran = dispatcher.apply(space, first.call(), first.objectKey(), full || space.overQuota, replies);
+        if (host.endCombined() && ran && !host.hasFailed()) {
+            recordMembers(space, members, replies);
+            host.releaseResult();
+            return Combined.RAN;
+        }
+        boolean putOff = host.account.wasPutOff();
+        host.account.cancel();
+        return putOff ? Combined.PUT_OFF : Combined.REFUSED;
+    }
+
+    boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+        Envelope total = members.getFirst();
+        if (total.call().method().toString().equals("merge") && !host.hasSpentLegacyBudget()) {
+            NamespaceState space = namespaces.change(total.call().namespace());
+            if (areAllNew(space, members) && runs(space, null, total, full, replies) && !host.hasFailed()) {
+                recordMembers(space, members, replies);
+                return true;
+            }
+            host.account.cancel();
+        }
+        return false;
+    }
+
+    private void recordMembers(NamespaceState space, List<Envelope> members, Replies replies) {
+        Envelope total = members.getFirst();
+        StoredObject map = Objects.requireNonNull(space.objectOf(total.call(), total.objectKey()));
+        for (Envelope member : members) {
+            finish(space, space.clients.heardFrom(member), member, replies);
+            host.parkNextMember();
+        }
+        for (int uncounted = members.size() - 1; uncounted > 0; uncounted--) {
+            sampler.count(space.generation, map);
+        }
+    }
+
+    /** Whether each member would run if they came one by one, in any order. */
+    private boolean areAllNew(NamespaceState space, List<Envelope> members) {
+        Envelope total = members.getFirst();
+        for (Envelope member : members) {
+            if (!member.isRecordedWith(total)
+                    || isStampedFarAhead(member.call())
+                    || known.include(space.clients.find(member), member)) {
+                return false;
+            }
+        }
+        return CombinedMembers.areIndependent(members);
+    }
+
+    private boolean isStampedFarAhead(CallView call) {
+        return call.stamp() - namespaces.clocks.clusterTime > MOST_MILLIS_AHEAD;
+    }
+
+    /** Returns false, having done nothing, if there is no room for the call. */
+    private boolean runs(
+            NamespaceState space, @Nullable Client client, Envelope envelope, boolean full, Replies replies) {
+        CallView call = envelope.call();
+        host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
+        if (call.isWithdrawal()) {
+            host.complete(Withdrawals.FINAL); // Recorded, in case an earlier copy is still on its way.
+            return true;
+        }
+        return dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies);
+    }
+
+    /** Only {@link Status#FULL} is recorded, or every rerun of a named worker would meet the same refusal for ever. */
+    private byte[] refusalForWantOfRoom(NamespaceState space, CallView call) {
+        if (host.account.wasPutOff()) {
+            return AWAITS_ROOM;
+        }
+        String cause = space.overQuota ? "the namespace is over its quota" : "a node is short of memory or disk";
+        Status status = call.kind() == CallHeader.GENERATED ? Status.FULL : Status.NO_ROOM;
+        return status.result(cause + ", so '" + call.method() + "' may not add data");
+    }
+
+    /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */
+    private void finish(NamespaceState space, @Nullable Client client, Envelope envelope, Replies replies) {
+        CallView call = envelope.call();
+        Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
+        if (client != null) {
+            record.sequence = envelope.sequence();
+            record.fingerprint = envelope.fingerprint();
+            record.slot = Slots.ofKey(envelope.objectKey());
+            if (waiter != null) {
+                record.set(CallRecord.PARKED, waiter.number);
+            } else if (host.ending() == ObjectHost.Ending.LONG) {
+                record.set(CallRecord.LONG, host.value());
+            } else {
+                record.setResult(host.result(), client.results);
+                host.budget.onRecorded(host.result(), record.fingerprint);
+                if (record.form == CallRecord.SHARED && client.results.get(record.value).holders == 1) {
+                    host.account.addResult(host.result().length);
+                }
+            }
+            client.addRecord(record);
+            client.ran(call);
+            space.clients.table.reweigh(client.key, client);
+        }
+        host.account.settle();
+        if (waiter == null) {
+            host.answer(envelope, replies);
+            return;
+        }
+        waiter.attach(envelope.origin(), envelope.tag(), replies);
+        if (call.waitLimitMillis() == 0
+                || (waiter.waits.object.live instanceof LiveObject.Deferring && TaskCalls.isWriteOfFormat2(call))) {
+            host.ring(space, waiter, replies);
+        }
+    }
+}

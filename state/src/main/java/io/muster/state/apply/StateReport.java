@@ -1,0 +1,80 @@
+package io.muster.state.apply;
+
+import io.muster.state.api.HotObject;
+import io.muster.state.api.LooseEnd;
+import io.muster.state.api.ResultHolder;
+import io.muster.state.api.RoundSummary;
+import io.muster.state.api.StateView;
+import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.RoundTimes;
+import java.util.List;
+
+/** Answers a node's questions from the parts of a {@link StateMachine}. */
+record StateReport(
+        GroupNamespaces namespaces, Gate gate, RoomAccount account, Floors floors, Staging staging, HotSampler sampler)
+        implements StateView {
+    @Override
+    public long millisUntilDue() {
+        if (gate.isClosed()) {
+            return gate.millisUntilDue(namespaces.clocks.now);
+        }
+        NamespaceState due = namespaces.nextDue();
+        return due == null ? Long.MAX_VALUE : Math.max(0, due.scheduledAt - namespaces.clocks.now);
+    }
+
+    @Override
+    public List<List<?>> checkLeases(boolean renewAll) {
+        return WaitLeases.check(namespaces, renewAll || gate.isClosed());
+    }
+
+    @Override
+    public List<ResultHolder> nextHolders() {
+        return floors.nextHolders();
+    }
+
+    @Override
+    public List<LooseEnd> looseEnds() {
+        return gate.isClosed() ? List.of() : staging.looseEnds();
+    }
+
+    @Override
+    public boolean isPausedFor(long backup) {
+        return gate.isPausedFor(backup);
+    }
+
+    @Override
+    public boolean isRestoring() {
+        return gate.isRestoring();
+    }
+
+    @Override
+    public long bytes() {
+        return namespaces.bytes();
+    }
+
+    @Override
+    public Charges charges() {
+        return new Charges(namespaces.clocks.charged, account.putOffBytes());
+    }
+
+    @Override
+    public long objectCount() {
+        return namespaces.objectCount();
+    }
+
+    @Override
+    public long waiterCount() {
+        return namespaces.waiterCount();
+    }
+
+    @Override
+    public List<HotObject> takeHottest() {
+        return sampler.take();
+    }
+
+    @Override
+    public List<RoundSummary> takeRounds() {
+        return RoundTimes.take(namespaces);
+    }
+}
