@@ -111,4 +111,7 @@ lets through, so a client may replace it even in a retry. Three options lost:
 - Withholding the welcome would keep `status` from a lone survivor.
 - Turning a group's `EXPIRED` into `NOT_SENT` at the relay is unsafe if a second copy of the call exists.
 
-Two nodes that were both down for minutes, and hear only each other, still agree on an old time. The call then fails as unknown, and never runs twice.
+Two nodes that were both down or frozen for minutes, and heard only each other, still agreed on an old time. No rule on who has been heard
+can tell them from a cluster that starts cold with a part of it dead, which must serve. So each node now records how far the cluster's time is
+ahead of its wall clock, and adds what it missed (`Downtime`). Taking the wall clock itself would fail once the fastest node had drifted two
+minutes ahead. The simulator steps wall clocks both ways by up to ten hours. If both nodes' wall clocks stood still, the call fails as unknown, as before.

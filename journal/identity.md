@@ -170,3 +170,16 @@ to 1.5 s more after a power cut.
 | Two nodes swapped addresses and never met | Seen once `--join` could go stale in the simulator. A moved node now knocks at its own old address. |
 | A stray copy ran on unnoticed | It reached only the true process of its own node. That one now tells its peers. |
 | Half of four voters lost, and `status` said "electing" | Seen once the simulator followed the advice. It now names the way out. |
+
+## Without the timer
+
+Two cases still rested on the 1.5 s: a snapshot of a founder's whole disk, and old folders of a whole group. What a snapshot does when it boots
+is settled when it is taken, so nothing that the cluster does later can help. The only choice is who pays.
+
+| Case | Rule | Price, and what else was weighed |
+|---|---|---|
+| A sole voter without its mark | It waits for `trust-disk`, unless it has `--stays-alone`. The simulator now rolls half of its old disks back as snapshots. | A one-node container needs the flag. Exempting a clean stop would have left snapshots of stopped machines. `muster local` gives the flag, as its nodes share one folder. |
+| No voter is trusted | Most must run on their original files (`Trust.COPIED`). | A cluster that moves all at once needs `trust-disk --all`, whose advice is to delete the originals first. A power cut needs nothing, nor does a rolling move, whose later folders refuse the earlier ones. |
+
+The originals of a cluster that moved all at once are, byte for byte, a cluster after a power cut. Refusing them means refusing every power cut, so
+they are left to the timer, but it now takes a false statement as well. A folder's first start after an upgrade is exempt, so that upgrading stays one step.

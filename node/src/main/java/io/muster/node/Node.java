@@ -1,6 +1,7 @@
 package io.muster.node;
 
 import io.muster.node.combine.HomeCombiner;
+import io.muster.node.env.Downtime;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
@@ -63,6 +64,7 @@ public final class Node {
     private final NodeSettings settings;
     private final NodeEnvironment outside;
     private final NodeClock clock;
+    private final Downtime downtime;
     private final Ticker ticker;
     private final Peers peers;
     private final Junctions junctions;
@@ -153,6 +155,7 @@ public final class Node {
         fencing = new Fencing(outside.states(), systemCalls);
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
         groups.load(contents);
+        downtime = new Downtime(outside.store(), contents, clock, outside.wallClockMillis());
         readiness.open();
         housekeeper = new Housekeeper(
                 new Housekeeping(id, clock, peers, epochs, groups, systemCalls, this::useMap),
@@ -285,6 +288,11 @@ public final class Node {
         groups.trust.trustDisk(absent);
     }
 
+    /** The operator says that this node is the whole cluster for good, so that no snapshot of its disk can be from before it grew. */
+    public void stayAlone() {
+        groups.trust.stayAlone();
+    }
+
     /** How many messages could not be true of this node's history. */
     public long contradictions() {
         return contradictions;
@@ -346,6 +354,7 @@ public final class Node {
     }
 
     private void tick(long now) {
+        downtime.tick();
         epochs.tick(now, readiness.hasStopped());
         fencing.tick();
         floorSweep.tick(now, condition.stateBytes());

@@ -93,6 +93,7 @@ public final class FakeGroup {
                 List.of(),
                 false,
                 state.view().isRestoring(),
+                false,
                 appliedIndex,
                 calls,
                 0,

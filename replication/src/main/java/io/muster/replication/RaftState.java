@@ -72,7 +72,10 @@ final class RaftState {
     }
 
     Trust standing() {
-        return lost ? Trust.LOST : isTrusted() || host.isDiskProven() ? Trust.TRUSTED : Trust.SUSPECT;
+        if (lost) {
+            return Trust.LOST;
+        }
+        return isTrusted() || host.isDiskProven() ? Trust.TRUSTED : host.isCopy() ? Trust.COPIED : Trust.SUSPECT;
     }
 
     /**

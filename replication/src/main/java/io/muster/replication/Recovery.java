@@ -199,7 +199,16 @@ final class Recovery {
         return committed.version() > 0
                 && silentWitnesses().isEmpty()
                 && memberships().allMatch(excused() == null ? this::coversItsLosses : this::hasIntactQuorum)
-                && (isAnyTrusted() || state.host.mayRecoverUnaided(witnesses().isEmpty()));
+                && (isAnyTrusted() || mayRecoverUnaided());
+    }
+
+    /** Copies do not vouch for each other. A power cut leaves none. */
+    private boolean mayRecoverUnaided() {
+        return state.host.mayRecoverUnaided(witnesses().isEmpty())
+                && (excused() != null
+                        || memberships()
+                                .allMatch(one -> 2 * count(one, Trust.COPIED)
+                                        <= one.voters().size()));
     }
 
     private boolean isAnyTrusted() {

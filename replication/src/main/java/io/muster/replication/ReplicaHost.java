@@ -37,6 +37,11 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** Whether the node's files are not those that it last ran on. */
+    default boolean isCopy() {
+        return false;
+    }
+
     /** Whether a recovery may end although no witness is trusted, as after a power cut. */
     default boolean mayRecoverUnaided(boolean isSoleVoter) {
         return true;

@@ -4,6 +4,8 @@ package io.muster.replication;
 public enum Trust {
     /** It is known to have lost data, so it may have forgotten any promise. */
     LOST,
+    /** Its files are a copy, which may be old, and whose original may still be started. */
+    COPIED,
     /** Nothing shows that its disk is old, and nothing that it is current. */
     SUSPECT,
     /** Its disk is known to hold all that it has promised. */

@@ -84,6 +84,7 @@ public final class Server implements PeerNetwork.Receiver {
                 nodeThread,
                 Fatal.worker("backups"),
                 System::nanoTime,
+                System::currentTimeMillis,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
                 new GroupStates(
                         types,
@@ -97,6 +98,9 @@ public final class Server implements PeerNetwork.Receiver {
                         .withGraceMillis(settings.repairAfter().toMillis()));
         node = new Node(identity, folder.contents(), nodeSettings, environment);
         node.reportCredentials(security::status);
+        if (settings.staysAlone()) {
+            node.stayAlone();
+        }
     }
 
     /** Returns once the node serves, or throws {@code StartFailure}. A blank node waits here until it has joined. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param join members to ask for a place, if the data folder is blank, and to look for peers through if it is not
  * @param founding if given, a blank node at a founder's address founds this cluster, and any other joins it
  * @param clusterId if given, the node refuses to be part of any other cluster
+ * @param staysAlone whether a cluster of one trusts its own disk after a reboot
  * @param repairAfter how long a peer may be silent before its replicas are rebuilt elsewhere
  * @param electionTimeout how long a primary may be silent before its backups look for another
  */
@@ -24,6 +25,7 @@ public record ServerSettings(
         List<Address> join,
         @Nullable Founding founding,
         @Nullable String clusterId,
+        boolean staysAlone,
         Duration repairAfter,
         Duration electionTimeout,
         Security security,

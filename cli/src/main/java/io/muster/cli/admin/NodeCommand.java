@@ -75,6 +75,15 @@ public final class NodeCommand implements Runnable {
             description = "A cluster's name or whole id. The node refuses to be part of any other.")
     private @Nullable String clusterId;
 
+    @Option(
+            names = "--stays-alone",
+            paramLabel = "true|false",
+            arity = "0..1",
+            fallbackValue = "true",
+            description =
+                    "You state that no other node will ever join this one. It then needs no `trust-disk` after a reboot.")
+    private boolean staysAlone;
+
     @Option(names = "--zone", paramLabel = "ZONE", description = "A group's replicas are spread over zones.")
     private @Nullable String zone;
 
@@ -187,7 +196,17 @@ public final class NodeCommand implements Runnable {
                 new NodeLocation(Objects.requireNonNullElse(advertise, listen), respPort, httpPort, zone, machine);
         Security security = credentials == null ? Security.NONE : TlsSecurity.read(credentials, data);
         return new ServerSettings(
-                data, listen, location, join, founding(), clusterId, repairAfter, electionTimeout, security, threads());
+                data,
+                listen,
+                location,
+                join,
+                founding(),
+                clusterId,
+                staysAlone,
+                repairAfter,
+                electionTimeout,
+                security,
+                threads());
     }
 
     private @Nullable Founding founding() {

@@ -12,6 +12,9 @@ import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.Operation;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,15 +23,18 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "trust-disk",
         description = {
-            "Lets a rebooted node count again while a node that shares its groups is dead or has lost its disk.",
+            "Lets a rebooted or moved node count again when no other node can vouch for its disk.",
             "You state that the node runs on the folder that it last ran on, and not on an older copy. Then nothing is "
                     + "lost. The command refuses if a running node can show otherwise."
         })
 public final class TrustDiskCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(200);
 
-    @Parameters(paramLabel = "NODE", description = "The rebooted node's address or id, as `status` shows them.")
-    private String node = "";
+    @Parameters(paramLabel = "NODE", arity = "0..1", description = "The node's address or id, as `status` shows them.")
+    private @Nullable String node;
+
+    @Option(names = "--all", description = "In place of NODE: every node whose disk `status` asks about.")
+    private boolean all;
 
     @Option(names = "--wait", paramLabel = "TIME", description = "How long to wait for its replicas. Default: 1m.")
     private Duration wait = Duration.ofMinutes(1);
@@ -38,23 +44,43 @@ public final class TrustDiskCommand implements Runnable {
 
     @Override
     public void run() {
+        CommandFailure.requireUsage(all == (node == null), "give either NODE or --all");
         Survey survey = options.survey();
         ClusterView view = survey.take();
-        Member member = view.member(node);
         ClusterHealth health = view.health();
-        String objection = health.whyNotTrustDisk(member.id());
-        if (objection != null) {
-            throw refusal(member, objection);
+        List<Member> members = node == null ? namedByStatus(view) : List.of(view.member(node));
+        for (Member member : members) {
+            String objection = health.whyNotTrustDisk(member.id());
+            if (objection != null) {
+                throw refusal(member, objection);
+            }
         }
-        List<Integer> groups = health.stuckGroups().stream()
+        long[] absent = health.absentWitnesses().stream().mapToLong(id -> id).toArray();
+        for (Member member : members) {
+            try (Muster muster = survey.clientOf(member.address())) {
+                muster.call(Operation.NODE_TYPE, "self", "trust-disk", (Object) absent);
+            }
+        }
+        members.forEach(member -> awaitRecovery(member, health, survey));
+    }
+
+    private static List<Member> namedByStatus(ClusterView view) {
+        Set<Integer> named = view.health().stuckGroups().stream()
+                .flatMap(stuck -> stuck.disksToTrust().stream())
+                .collect(Collectors.toSet());
+        if (named.isEmpty()) {
+            throw CommandFailure.refused("no stuck group would get a majority by it. See `muster status`");
+        }
+        return view.map().members().stream()
+                .filter(member -> named.contains(member.id()))
+                .toList();
+    }
+
+    private void awaitRecovery(Member member, ClusterHealth before, Survey survey) {
+        List<Integer> groups = before.stuckGroups().stream()
                 .filter(stuck -> stuck.disksToTrust().contains(member.id()))
                 .map(ClusterHealth.StuckGroup::group)
                 .toList();
-        try (Muster muster = survey.clientOf(member.address())) {
-            long[] absent =
-                    health.absentWitnesses().stream().mapToLong(id -> id).toArray();
-            muster.call(Operation.NODE_TYPE, "self", "trust-disk", (Object) absent);
-        }
         if (!Polling.await(
                 wait,
                 POLL,

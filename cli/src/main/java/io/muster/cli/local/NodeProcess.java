@@ -116,9 +116,8 @@ public final class NodeProcess {
 
     Process launch(ClusterLayout layout, List<String> join) throws IOException {
         List<String> flags = new ArrayList<>(List.of("--cluster-id=" + layout.clusterId()));
-        if (!join.isEmpty()) {
-            flags.add("--join=" + String.join(",", join));
-        }
+        // A snapshot of the disk would hold the layout too, and any nodes that were added since.
+        flags.add(join.isEmpty() ? "--stays-alone" : "--join=" + String.join(",", join));
         flags.addAll(layout.nodeFlags());
         List<String> cpus = layout.cpus();
         List<String> pinning = cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus.get(index % cpus.size()));

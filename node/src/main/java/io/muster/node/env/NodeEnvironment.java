@@ -22,5 +22,6 @@ public record NodeEnvironment(
         Executor nodeThread,
         Executor followerThread,
         LongSupplier nanoClock,
+        LongSupplier wallClockMillis,
         RandomGenerator random,
         GroupState.Factory states) {}

@@ -7,7 +7,9 @@ package io.muster.node.identity;
  * @param isRefusedByPartner whether such a peer shares a group with this node
  * @param isListening whether the node has only just started, so that such a peer may not have found it yet
  * @param isCopy whether the files are not those that the folder last ran on
+ * @param isRestart false at the folder's first start, and at its first after an upgrade from 0.2.0 or earlier
  */
-public record FolderEvidence(boolean isRefused, boolean isRefusedByPartner, boolean isListening, boolean isCopy) {
-    public static final FolderEvidence NONE = new FolderEvidence(false, false, false, false);
+public record FolderEvidence(
+        boolean isRefused, boolean isRefusedByPartner, boolean isListening, boolean isCopy, boolean isRestart) {
+    public static final FolderEvidence NONE = new FolderEvidence(false, false, false, false, false);
 }

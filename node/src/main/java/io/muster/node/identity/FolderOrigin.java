@@ -5,22 +5,28 @@ import io.muster.storage.Store;
 import java.util.Arrays;
 
 /**
- * Tells a copy of a folder's files from the files themselves, by the time at which the file system created them. That is
- * the only evidence that a group's sole voter has after a reboot. It misses a copy of the whole disk.
+ * Tells a copy of a folder's files from the files themselves, by the time at which the file system created them. When all of a
+ * group's replicas have lost their marks, only that tells a power cut from old copies. It misses a copy of the whole disk.
  */
 final class FolderOrigin {
     private static final int KEY = -106;
 
     private final Store store;
+    private final boolean wasRecorded;
     private boolean isCopy;
 
     FolderOrigin(Store store, Store.Contents contents) {
         this.store = store;
         byte[] saved = contents.records().get(KEY);
-        if (saved == null) {
+        wasRecorded = saved != null;
+        if (!wasRecorded) {
             record(store);
         }
-        isCopy = saved != null && !Arrays.equals(saved, creationTimeIn(store));
+        isCopy = wasRecorded && !Arrays.equals(saved, creationTimeIn(store));
+    }
+
+    boolean wasRecorded() {
+        return wasRecorded;
     }
 
     boolean isCopy() {

@@ -31,7 +31,7 @@ final class Verdicts {
     private final Supplier<ClusterMap> map;
     private final List<KnownPeer> refusers = new ArrayList<>();
     private final long startedAt;
-    private final long listensUntil;
+    private final boolean hasRunBefore;
     private boolean awaitsObjections = true;
     private boolean recognised;
     private long outrankedSince;
@@ -53,7 +53,7 @@ final class Verdicts {
         this.replicas = replicas;
         this.map = map;
         startedAt = clock.now();
-        listensUntil = hasRunBefore ? startedAt + LISTENING_MILLIS : startedAt;
+        this.hasRunBefore = hasRunBefore;
         publish();
     }
 
@@ -180,8 +180,9 @@ final class Verdicts {
         replicas.useEvidence(new FolderEvidence(
                 !refusers.isEmpty(),
                 refusers.stream().anyMatch(peer -> partners.contains(peer.id)),
-                clock.now() < listensUntil,
-                files.isCopy()));
+                hasRunBefore && clock.now() - startedAt < LISTENING_MILLIS,
+                files.isCopy(),
+                hasRunBefore && files.wasRecorded()));
     }
 
     private List<KnownPeer> partners() {

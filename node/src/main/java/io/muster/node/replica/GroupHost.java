@@ -136,6 +136,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isCopy() {
+        return groups.trust.isCopy();
+    }
+
+    @Override
     public boolean mayRecoverUnaided(boolean isSoleVoter) {
         return groups.trust.mayRecoverUnaided(isSoleVoter);
     }

@@ -152,6 +152,7 @@ public final class GroupReplica {
                 replica.isRecovering(),
                 replica.waitingFor(),
                 replica.hardState().lost() || groups.trust.isRefused(),
+                groups.trust.isCopy(),
                 size.restoring(),
                 appliedIndex,
                 callsServed,

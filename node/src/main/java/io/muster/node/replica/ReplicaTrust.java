@@ -9,9 +9,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** How far this node's replicas can be trusted, taken together. They share a disk, so they share what is learned of it. */
 public final class ReplicaTrust implements LocalReplicas {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaTrust.class);
+
     private final Replicas groups;
     private final IntactSlots intact;
 
@@ -21,6 +25,8 @@ public final class ReplicaTrust implements LocalReplicas {
     private @Nullable Set<Integer> excusedWitnesses;
     private FolderEvidence evidence = FolderEvidence.NONE;
     private boolean suspended;
+    private boolean staysAlone;
+    private boolean hasAskedOperator;
 
     ReplicaTrust(Replicas groups, IntactSlots intact) {
         this.groups = groups;
@@ -51,12 +57,34 @@ public final class ReplicaTrust implements LocalReplicas {
     }
 
     /**
-     * Old copies could agree among themselves, so peers that know better first get a chance to say so. A sole voter whose
-     * files are a copy does not count on that.
+     * Old copies could agree among themselves, so peers that know better first get a chance to say so. A sole voter does
+     * not count on that: its disk may be a snapshot from before the cluster grew.
      */
     boolean mayRecoverUnaided(boolean isSoleVoter) {
-        return !evidence.isRefused()
-                && (excusedWitnesses != null || !(evidence.isListening() || (isSoleVoter && evidence.isCopy())));
+        if (evidence.isRefused()) {
+            return false;
+        } else if (excusedWitnesses != null) {
+            return true;
+        } else if (evidence.isListening()) {
+            return false;
+        }
+        boolean needsOperator = isSoleVoter && evidence.isRestart() && !staysAlone;
+        if (needsOperator && !hasAskedOperator) {
+            hasAskedOperator = true;
+            LOG.warn(
+                    "After a reboot, a cluster of one cannot tell its disk from an old snapshot. It serves once you run"
+                            + " `muster trust-disk`, or if it is started with --stays-alone");
+        }
+        return !needsOperator;
+    }
+
+    /** The operator says that no other node has joined this one, or will. */
+    public void stayAlone() {
+        staysAlone = true;
+    }
+
+    boolean isCopy() {
+        return evidence.isCopy();
     }
 
     boolean isProven(int group) {

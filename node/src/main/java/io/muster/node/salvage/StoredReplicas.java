@@ -76,7 +76,15 @@ public final class StoredReplicas {
         });
         Member self = Member.of(identity.node(), "nowhere", "", "", "", "");
         NodeEnvironment nowhere = new NodeEnvironment(
-                self, store, new NoNetwork(), _ -> {}, Runnable::run, () -> 0, new SplittableRandom(0), states);
+                self,
+                store,
+                new NoNetwork(),
+                _ -> {},
+                Runnable::run,
+                () -> 0,
+                () -> 0,
+                new SplittableRandom(0),
+                states);
         NodeSettings settings = NodeSettings.defaults(Runtime.getRuntime().maxMemory());
         Collection<GroupReplica> replicas =
                 new Node(identity, new Narrowed(contents, family), settings, nowhere).replicas();

@@ -101,6 +101,7 @@ public record NodeStatus(
         Membership.writeNodes(out, report.lagging());
         Membership.writeNodes(out.bool(report.recovering()), report.waitingFor());
         out.bool(report.lost())
+                .bool(report.copied())
                 .bool(report.restoring())
                 .varint(report.appliedIndex())
                 .varint(report.calls());
@@ -119,6 +120,7 @@ public record NodeStatus(
                 Membership.readNodes(in),
                 in.bool(),
                 Membership.readNodes(in),
+                in.bool(),
                 in.bool(),
                 in.bool(),
                 in.varint(),

@@ -32,6 +32,11 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                         .filter(replica -> replica.recovering() && !replica.lost())
                         .isPresent())
                 .toList();
+        List<Integer> copied = replicas.entrySet().stream()
+                .filter(replica -> unproven.contains(replica.getKey())
+                        && replica.getValue().copied())
+                .map(Map.Entry::getKey)
+                .toList();
         int missing = absent.size() + lost.size();
         List<Integer> disksToTrust = List.of();
         String advice;
@@ -63,9 +68,15 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         } else if (voters.size() == 1 && !unproven.isEmpty()) {
             disksToTrust = unproven;
             advice = addresses(unproven)
-                    + " has the only replica, and does not use a folder that was copied or moved until"
-                    + " it is known to be the latest. If it is, and no node has joined since it was copied, run `muster"
-                    + " trust-disk " + addresses(unproven) + "`. Otherwise start the other nodes.";
+                    + " has the only replica, and after a reboot or a move cannot tell its disk from an old copy."
+                    + " If it was not put back from a copy or a snapshot, run `muster trust-disk "
+                    + addresses(unproven) + "`. If it was, start the nodes that have joined since.";
+        } else if (unproven.size() == voters.size() && 2 * copied.size() > voters.size()) {
+            disksToTrust = copied;
+            advice =
+                    "Most of its replicas run on copied folders, which cannot vouch for each other. If you moved the nodes"
+                            + " and copied their folders after they had stopped, delete the originals and run `muster trust-disk"
+                            + " --all`. If the copies may be old, start the originals instead, or " + SALVAGE + ".";
         } else if (2 * missing == voters.size()) {
             advice = addresses(lost)
                     + " lost data, and can be refilled only while all the nodes in this group run and the"

@@ -11,6 +11,7 @@ import java.util.List;
  * @param lagging at the primary: members that are silent, recovering or far behind
  * @param waitingFor while recovering: the nodes whose word this replica still needs
  * @param lost whether the replica is known to have lost data and has not been refilled
+ * @param copied whether the node's files are a copy that nothing has yet shown to be current
  * @param restoring whether a restore has closed the group and not yet opened it
  * @param calls calls and reads served as primary since the node started
  */
@@ -26,6 +27,7 @@ public record ReplicaReport(
         boolean recovering,
         List<Integer> waitingFor,
         boolean lost,
+        boolean copied,
         boolean restoring,
         long appliedIndex,
         long calls,

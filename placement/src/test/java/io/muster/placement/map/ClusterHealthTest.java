@@ -210,6 +210,7 @@ class ClusterHealthTest {
                 primary < 0,
                 waitingFor,
                 lost,
+                false,
                 restoring,
                 0,
                 0,

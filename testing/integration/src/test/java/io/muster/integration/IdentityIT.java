@@ -160,6 +160,31 @@ class IdentityIT extends LocalClusterFixture {
     }
 
     @Test
+    void aClusterOfOneWaitsAfterARebootUnlessItIsSaidToStayAlone() throws Exception {
+        String address = spareAddress();
+        Path data = scratch.resolve("only");
+        Shell operator = new Shell(scratch).with("MUSTER_CLUSTER", address);
+        node(address, data, "--cluster-id", "forest", "--founders", address);
+        try (Muster muster = clientOf(List.of(address))) {
+            assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(1);
+
+            killNodes();
+            FileDisk.removeMark(data);
+            Shell.Started waiting = node(address, data);
+            assertThat(Polling.await(
+                            Duration.ofMinutes(1), Duration.ofMillis(100), () -> hasSaid(waiting, "muster trust-disk")))
+                    .isTrue();
+            operator.run("trust-disk", address).succeeds();
+            assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(2);
+
+            killNodes();
+            FileDisk.removeMark(data);
+            node(address, data, "--stays-alone");
+            assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(3);
+        }
+    }
+
+    @Test
     void statusIsNotHealthyIfTheGivenNodesAreOfTwoClusters() throws Exception {
         List<String> addresses =
                 Stream.generate(IdentityIT::spareAddress).limit(2).toList();

@@ -3,6 +3,7 @@ package io.muster.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.muster.cli.common.Polling;
 import io.muster.cli.local.JvmFlags;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
@@ -19,13 +20,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -133,6 +137,9 @@ class ReleasedDataIT {
                 }
                 IOStream.adapt(nodes.parallelStream())
                         .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
+                if (release == Release.FORMAT_3) {
+                    vouchForCopies(addresses);
+                }
                 new Shell(folder).run("status --wait 60s --cluster", addresses).succeeds();
                 release.assertAnswers(addresses, "answers");
                 String token = release == Release.V0_1_0
@@ -185,6 +192,15 @@ class ReleasedDataIT {
         } finally {
             cluster.delete();
         }
+    }
+
+    /** From this format on, a folder knows that its files have been copied. */
+    private void vouchForCopies(String addresses) {
+        Shell shell = new Shell(folder);
+        BooleanSupplier hasVouched = () -> Assertions.assertDoesNotThrow(
+                () -> shell.run("trust-disk --all --cluster", addresses).status() == 0);
+        assertThat(Polling.await(Duration.ofMinutes(1), Duration.ofMillis(200), hasVouched))
+                .isTrue();
     }
 
     /** Otherwise another build's run of the same folder on this machine would make this one an old copy. */

@@ -75,6 +75,10 @@ final class FirstStart {
         Map<String, List<byte[]>> statements = new TreeMap<>();
         Set<String> addresses = new TreeSet<>(founder.whomToAsk());
         addresses.addAll(callers);
+        if (cluster.haveFoundersMet()) {
+            cluster.joinOptions().reviseIfAllHaveMoved(machine, cluster.foundingMap());
+            cluster.joinOptions().seedsOf(machine).forEach(seed -> addresses.add(seed.address()));
+        }
         if (addresses.isEmpty() && cluster.newestMap().members().size() > 1) {
             // A sole founder that nobody dials would create a new cluster, as the manual says. So somebody has to.
             life.after(50 * ROUND_GAP, () -> ask(founder));

@@ -48,6 +48,7 @@ public final class Machine {
     private boolean copies;
     private boolean upgrading;
     private long hiddenFromClientsUntil;
+    private long wallClockError;
     private long chunkCost;
     private long packetsSent;
     private long bytesSent;
@@ -142,6 +143,15 @@ public final class Machine {
                         .filter(replica -> replica.id() == group)
                         .findAny()
                         .map(GroupReplica::report);
+    }
+
+    long wallClockMillis() {
+        return (world.now() + wallClockError) / MILLISECOND;
+    }
+
+    /** In either direction, and for good. */
+    public void stepWallClock(long by) {
+        wallClockError += by;
     }
 
     void count(String what) {

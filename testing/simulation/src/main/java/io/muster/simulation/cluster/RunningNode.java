@@ -72,6 +72,7 @@ public final class RunningNode {
                 thread,
                 new SimulatedThread(world, process, this::backupDelay, this::countDeferred),
                 process::nanoTime,
+                machine::wallClockMillis,
                 dice.split(),
                 states);
         this.node = new Node(identity, contents, cluster.setup().node, environment);

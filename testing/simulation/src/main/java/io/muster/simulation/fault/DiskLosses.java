@@ -93,7 +93,12 @@ final class DiskLosses {
     void rollBack(Machine machine) {
         List<MemoryDisk.Copy> copies = backups.get(machine.id());
         if (copies != null) {
-            machine.drive().disk().restore(dice.chance(0.5) ? copies.getLast() : dice.pick(copies));
+            MemoryDisk.Copy copy = dice.chance(0.5) ? copies.getLast() : dice.pick(copies);
+            if (dice.chance(0.5)) {
+                machine.drive().disk().restore(copy);
+            } else {
+                machine.drive().disk().restoreSnapshot(copy);
+            }
         }
     }
 
@@ -101,6 +106,16 @@ final class DiskLosses {
     void vouchForSoundDisks() {
         cluster.members().stream()
                 .filter(machine -> !harmed.contains(machine.id()))
+                .forEach(cluster.operator()::trustDisk);
+    }
+
+    /** One that has rebooted waits for that. */
+    private void vouchForSoleVoters() {
+        cluster.members().stream()
+                .filter(machine -> !harmed.contains(machine.id())
+                        && machine.replicas().stream()
+                                .anyMatch(replica ->
+                                        replica.recovering() && replica.voters().size() == 1))
                 .forEach(cluster.operator()::trustDisk);
     }
 
@@ -115,6 +130,7 @@ final class DiskLosses {
     private void watchForStartOvers() {
         cluster.world().after(SECOND, () -> {
             noticeStartOver();
+            vouchForSoleVoters();
             watchForStartOvers();
         });
     }

@@ -199,8 +199,10 @@ final class Injector {
 
     private void jumpClock(Machine machine) {
         RunningNode node = machine.running();
+        long jump = dice.spread(10 * MILLISECOND, 600 * MINUTE);
+        machine.stepWallClock(dice.oneOf(-1, 0, 1) * jump);
         if (node != null) {
-            node.process().jumpClock(dice.spread(10 * MILLISECOND, 600 * MINUTE));
+            node.process().jumpClock(jump);
         }
     }
 

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,37 @@ class ExactlyOnceStoriesTest extends Story {
         Muster.Builder builder = cluster.builder().addresses(List.of(c.address(), a.address()));
         assertReturns(
                 cluster.connect("client", builder.preferGivenAddresses(), null).call(ADD), 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void twoNodesThatWereAwayAndHearOnlyEachOtherGiveOutNoOldStamp(boolean frozen) {
+        List<Machine> pair = Stream.generate(cluster.operator()::join).limit(2).toList();
+        within(MINUTE, () -> pair.stream().allMatch(Machine::isMember));
+        untilHealthy();
+        Machine primary = primary();
+        List<Machine> away = cluster.members().stream()
+                .filter(machine -> machine.replica(groupOfObjects()).isEmpty())
+                .toList();
+        assertThat(away).hasSize(2);
+        Cut silence = network.drop(around(away.getFirst(), away.getLast()));
+        List<Runnable> returns =
+                away.stream().map(frozen ? Machine::pause : this::kill).toList();
+        world.runFor(30 * SECOND);
+        resultOf(clientOnlyOf(primary).call(ADD));
+        world.runFor(30 * SECOND);
+        returns.forEach(Runnable::run);
+        world.runFor(2 * SECOND);
+
+        Answer first = clientOnlyOf(away.getFirst()).call(ADD);
+        world.runFor(SECOND);
+        silence.heal();
+        assertReturns(first, 2);
+    }
+
+    private Runnable kill(Machine machine) {
+        machine.crash();
+        return machine::start;
     }
 
     private Cut restartUnheardAfterALongTime(boolean wiped) {

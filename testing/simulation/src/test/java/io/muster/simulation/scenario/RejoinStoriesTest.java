@@ -96,11 +96,53 @@ class RejoinStoriesTest extends Story {
     }
 
     @Test
+    void oldCopiesOfEveryFolderServeNothingAndTheOriginalsStillWork() {
+        List<Machine> all = cluster.members();
+        add(1);
+        all.forEach(Machine::crash);
+        List<Machine> copies = all.stream().map(cluster::copyToNewMachine).toList();
+        copies.forEach(Machine::abandon);
+        all.forEach(Machine::start);
+        add(4);
+        all.forEach(Machine::cutPower);
+        all.forEach(Machine::abandon);
+
+        copies.forEach(Machine::comeOutOfRetirement);
+        Answer read = clientOnlyOf(copies.getFirst()).call(GET);
+        assertNoAnswerFor(MINUTE, read);
+        assertThat(cluster.health().stuckGroups())
+                .isNotEmpty()
+                .allMatch(stuck -> stuck.advice().contains("muster trust-disk --all"));
+
+        copies.forEach(Machine::abandon);
+        all.forEach(Machine::comeOutOfRetirement);
+        assertReturns(clientOf(a).call(GET), 5);
+    }
+
+    @Test
+    void twoOldCopiesServeNothingBesideANodeThatHasBeenDownSinceTheyWereMade() {
+        add(1);
+        c.cutPower();
+        List<MemoryDisk.Copy> old =
+                List.of(a.drive().disk().copy(), b.drive().disk().copy());
+        add(4);
+        a.cutPower();
+        b.cutPower();
+        a.drive().disk().restore(old.getFirst());
+        b.drive().disk().restore(old.getLast());
+        cluster.members().forEach(Machine::start);
+
+        assertNoAnswerFor(MINUTE, send(GET));
+    }
+
+    @Test
     void theOldMachinesOfAClusterThatHasMovedServeNothingAfterAReboot() {
         List<Machine> old = cluster.members();
         old.forEach(Machine::abandon);
         List<Machine> moved = old.stream().map(cluster::copyToNewMachine).toList();
         moved.forEach(Machine::start);
+        world.runFor(5 * SECOND);
+        moved.forEach(cluster.operator()::trustDisk);
         add(5);
         untilHealthy();
         world.runFor(MINUTE);

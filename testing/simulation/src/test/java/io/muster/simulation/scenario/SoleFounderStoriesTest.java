@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A founds the cluster alone, so an early copy of its folder knows nobody whom it could ask. */
 class SoleFounderStoriesTest extends Story {
@@ -25,20 +27,42 @@ class SoleFounderStoriesTest extends Story {
     }
 
     @Test
-    void aClusterOfOneComesBackFromAPowerLossByItself() {
+    void aClusterOfOneThatStaysAloneComesBackFromAPowerLossByItself() {
         add(3);
         a.cutPower();
         a.start();
+        a.running().node().stayAlone();
 
         assertReturns(send(GET), 3);
     }
 
     @Test
-    void aCopyOfItsFilesServesNothingEvenIfNoPeerEverReachesIt() {
+    void anyOtherWaitsForTheOperatorAfterAPowerLossButNotAfterACrash() {
+        add(3);
+        restart(a);
+        assertReturns(send(GET), 3);
+
+        a.cutPower();
+        a.start();
+        Answer read = send(GET);
+        assertNoAnswerFor(MINUTE, read);
+        assertThat(cluster.health().stuckGroups().getFirst().advice()).contains("muster trust-disk");
+
+        assertThat(cluster.operator().trustDisk(a)).isTrue();
+        assertReturns(read, 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEarlyCopyServesNothingEvenIfNoPeerEverReachesIt(boolean ofTheWholeDisk) {
         MemoryDisk.Copy early = copyAndGrow();
         Cut alone = network.drop(around(a));
         a.cutPower();
-        a.drive().disk().restore(early);
+        if (ofTheWholeDisk) {
+            a.drive().disk().restoreSnapshot(early);
+        } else {
+            a.drive().disk().restore(early);
+        }
         a.start();
 
         Answer add = clientOnlyOf(a).call(ADD);
@@ -89,11 +113,12 @@ class SoleFounderStoriesTest extends Story {
     }
 
     @Test
-    void aClusterOfOneThatIsMovedServesOnTheOperatorsWordAndThenNeedsItNoMore() {
+    void aClusterThatStaysAloneAndIsMovedServesOnTheOperatorsWordAndThenNeedsItNoMore() {
         add(3);
         a.abandon();
         Machine moved = cluster.copyToNewMachine(a);
         moved.start();
+        moved.running().node().stayAlone();
         Answer read = send(GET);
         assertNoAnswerFor(5 * SECOND, read);
         assertThat(cluster.health().stuckGroups().getFirst().advice()).contains("muster trust-disk");
@@ -104,6 +129,7 @@ class SoleFounderStoriesTest extends Story {
         world.runFor(SECOND);
         moved.cutPower();
         moved.start();
+        moved.running().node().stayAlone();
         assertReturns(send(GET), 3);
     }
 
