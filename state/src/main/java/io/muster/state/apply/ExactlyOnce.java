@@ -100,7 +100,7 @@ final class ExactlyOnce {
 
     boolean answerRetry(Envelope envelope, Replies replies) {
         NamespaceState space = namespaces.find(envelope.call().namespace());
-        return known.answer(space == null ? null : space.clients.find(envelope), envelope, replies);
+        return known.answerIfSure(space == null ? null : space.clients.find(envelope), envelope, replies);
     }
 
     Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {

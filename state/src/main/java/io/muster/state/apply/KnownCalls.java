@@ -36,9 +36,17 @@ final class KnownCalls {
         return findRecord(client, envelope) != null || refusal(client, envelope) != null;
     }
 
-    /** Returns false, having done nothing, for a new call. */
-    boolean answer(@Nullable Client client, Envelope envelope, Replies replies) {
+    /**
+     * Returns false, having done nothing, for a new call, and for one that differs from its record. That may be a member of a
+     * total, which must first come again with its arguments.
+     */
+    boolean answerIfSure(@Nullable Client client, Envelope envelope, Replies replies) {
         Client holder = findRecord(client, envelope);
+        return (holder == null || envelope.hasFingerprint(record.fingerprint))
+                && answer(holder, client, envelope, replies);
+    }
+
+    private boolean answer(@Nullable Client holder, @Nullable Client client, Envelope envelope, Replies replies) {
         if (holder != null) {
             answerCopy(holder, envelope, replies);
             return true;
@@ -50,7 +58,7 @@ final class KnownCalls {
         return refusal != null;
     }
 
-    /** The same for a call in the log, whose relay is first told if the client did not know that it was a copy. */
+    /** For a call in the log. Its relay is first told if the client did not know that it was a copy. */
     boolean answerLogged(@Nullable Client client, Envelope envelope, Replies replies) {
         if (!include(client, envelope)) {
             return false;
@@ -58,7 +66,7 @@ final class KnownCalls {
         if (!envelope.call().isRetry()) {
             replies.repeated(envelope.origin(), envelope.tag());
         }
-        return answer(client, envelope, replies);
+        return answer(findRecord(client, envelope), client, envelope, replies);
     }
 
     /** Tells the relays of the members that came as first copies, and hold up a combined call by having run. */
@@ -77,7 +85,7 @@ final class KnownCalls {
         boolean parked = !Arrivals.include(envelope.call())
                 && findRecord(client, envelope) != null
                 && record.form == CallRecord.PARKED
-                && record.fingerprint == envelope.fingerprint();
+                && envelope.hasFingerprint(record.fingerprint);
         return parked ? findWaiter(envelope, record.value) : null;
     }
 
@@ -98,7 +106,7 @@ final class KnownCalls {
 
     /** Whether the record that was just found says that this call was withdrawn, and may run afresh. */
     private boolean isVacatedBy(Envelope envelope) {
-        return Withdrawals.isVacated(record) && record.fingerprint == envelope.fingerprint();
+        return Withdrawals.isVacated(record) && envelope.hasFingerprint(record.fingerprint);
     }
 
     /** The answer to a call that has no record and must not run, or null if it may. */
@@ -139,7 +147,7 @@ final class KnownCalls {
     private void answerCopy(Client client, Envelope copy, Replies replies) {
         boolean parked = record.form == CallRecord.PARKED;
         Waiter waiter = parked ? findWaiter(copy, record.value) : null;
-        if (record.fingerprint != copy.fingerprint() || (parked && waiter == null)) {
+        if (!copy.hasFingerprint(record.fingerprint) || (parked && waiter == null)) {
             copy.answer(
                     Status.CONFLICT.result(Refusals.describe(copy.call()) + " was already a different call"), replies);
         } else if (waiter != null) {

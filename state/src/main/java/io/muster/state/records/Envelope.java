@@ -37,12 +37,22 @@ public final class Envelope {
      * on the operation alone.
      */
     public static long fingerprintOf(CallView call) {
-        int length = call.end() - call.operationOffset();
-        // A call that its caller has numbered or named may meet the record that an earlier release made.
-        long operation = call.kind() == CallHeader.NAMED || call.kind() == CallHeader.STEP
-                ? Hashes.of(call.bytes(), call.operationOffset(), length)
-                : Hashes.ofMany(call.bytes(), call.operationOffset(), length);
+        // Such a call's record is numbered by its fingerprint, so stored records are found only by the hash that made
+        // them.
+        long operation =
+                call.kind() == CallHeader.POSITIONAL && !call.position().isChange()
+                        ? plainHashOf(call)
+                        : Hashes.ofMany(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
         return operation ^ ((long) call.nonce() << Integer.SIZE);
+    }
+
+    /** Whether this call left that fingerprint. One from before format 3 is recognised only if the call has its arguments. */
+    public boolean hasFingerprint(long recorded) {
+        return recorded == fingerprint || (call.nonce() == 0 && recorded == plainHashOf(call));
+    }
+
+    private static long plainHashOf(CallView call) {
+        return Hashes.of(call.bytes(), call.operationOffset(), call.end() - call.operationOffset());
     }
 
     /** Parses another call, or throws {@link io.muster.protocol.MalformedException}. */
