@@ -1,2 +1,2 @@
-/** Measures of room and backlog, by which a node slows its callers. */
+/** Credits, and measures of room and backlog, by which a node slows its callers. */
 package io.muster.node.flow;

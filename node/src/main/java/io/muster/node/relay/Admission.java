@@ -44,6 +44,14 @@ final class Admission {
         return call.isSystem() && call.type().is(NODE_TYPE);
     }
 
+    static boolean isForNode(byte[] bytes, int offset, int length) {
+        try {
+            return isForNode(new CallView().wrap(bytes, offset, length));
+        } catch (MalformedException _) {
+            return false; // It is refused when its turn comes.
+        }
+    }
+
     /** Turns back a chain that is too long or badly cut, before any of its calls has run. */
     static byte @Nullable [] chainRefusal(ByteReader calls) {
         try {

@@ -37,7 +37,7 @@ final class CallBatches {
         return gatheredBytes;
     }
 
-    void add(Total total, boolean again) {
+    void add(PendingTotal total, boolean again) {
         gatheredBytes += total.length;
         counters.count(again ? PathEvent.COMBINED_CALLS_RESENT : PathEvent.COMBINED_CALLS_SENT);
         Envelopes.Kind kind = total.goesApart ? Envelopes.Kind.RETRIES : Envelopes.Kind.COMBINED;

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.ArrivalCalls;
+import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -88,7 +89,7 @@ final class CallRunner {
             budget.countHeldBack();
             session.turnBack(requestId, Admission.BUSY);
         } else if (chained) {
-            Chain chain = pending.addChain(share);
+            ClientChain chain = pending.addChain(share);
             chain.receive(session, requestId, bytes, offset, length, owned);
             chains.goOn(chain);
         } else {
@@ -131,7 +132,7 @@ final class CallRunner {
         Status status = Status.of(bytes[offset]);
         budget.count(status);
         if (!(found instanceof ClientCall call)) {
-            combiner.onReply((Total) found, status);
+            combiner.onReply((PendingTotal) found, status);
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
         } else {
@@ -180,12 +181,12 @@ final class CallRunner {
         }
         answered = true;
         smallAnswered |= call.share == Share.RESERVE
-                && !(call instanceof Chain)
+                && !(call instanceof ClientChain)
                 && call.slot >= 0
                 && !session.role().isNode();
         if (status == Status.NO_NAMESPACE && call.mayHaveRun() && !call.isRead) {
             end(call, DROPPED, 0, DROPPED.length);
-        } else if (status == Status.OK && call instanceof Chain chain && chain.goesOn()) {
+        } else if (status == Status.OK && call instanceof ClientChain chain && chain.goesOn()) {
             session.holdReply(chain, bytes, offset, length);
             chains.goOn(chain);
         } else {
@@ -196,11 +197,11 @@ final class CallRunner {
     private void onNoResult(ClientCall call, Status status) {
         switch (status) {
             case PARKED -> {
-                Chain chain = pending.chainOf(call);
+                ClientChain chain = pending.chainOf(call);
                 if (chain != null) {
-                    sender.onParked(chain);
+                    relay.resender.onParked(chain);
                 }
-                sender.onParked(call);
+                relay.resender.onParked(call);
             }
             case REPEATED -> {
                 if (!call.wasResent()) { // Or it met the record of this relay's own first copy, as after a failover.
@@ -229,7 +230,7 @@ final class CallRunner {
         call.leaseHolder = WaitLeases.holderOf(view);
         call.meterNote = meter.began(view);
         // Being told costs a reply, which is not worth it while the call is in nobody's way.
-        pending.tag(call, pending.isCrowded() || call.holdsUpMuch());
+        pending.tag(call, relay.shares.isCrowded() || call.holdsUpMuch());
         if (relay.tasks.takes(call, view)) {
             return;
         }
@@ -237,7 +238,7 @@ final class CallRunner {
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {
             call.heldFor = rollCall.cohortOf(call, view);
-        } else if (call instanceof Chain chain) {
+        } else if (call instanceof ClientChain chain) {
             call.heldFor = rollCall.cohortAhead(chain);
         }
         if (combiner.combines(call, view)) {
@@ -268,9 +269,9 @@ final class CallRunner {
         if (call.isSmall() || call.slot < 0) {
             return Share.RESERVE;
         }
-        if (call.unfinishedBytes() >= budget.bulkCallBytes) {
-            return budget.bulk.hasRoomFor(call.weight()) ? Share.BULK : Share.WAITING;
+        if (budget.isBulk(call.unfinishedBytes())) {
+            return budget.bulk.wouldGrant(call.weight(), Fill.ALL) ? Share.BULK : Share.WAITING;
         }
-        return Objects.requireNonNullElse(pending.shareWithRoom(false), Share.WAITING);
+        return Objects.requireNonNullElse(relay.shares.withRoom(false), Share.WAITING);
     }
 }

@@ -10,17 +10,19 @@ final class ChainRunner {
     private final CallRunner runner;
     private final RelayNode home;
     private final PendingCalls pending;
+    private final RelayShares shares;
     private final RollCall rollCall;
 
     ChainRunner(CallRunner runner, Relay relay) {
         this.runner = runner;
         home = relay.home;
         pending = relay.pending;
+        shares = relay.shares;
         rollCall = relay.rollCall;
     }
 
     /** The chain is new, or what it last began has succeeded. */
-    void goOn(Chain chain) {
+    void goOn(ClientChain chain) {
         if (chain.isCutShort()) {
             runner.end(chain, REST_DROPPED, 0, REST_DROPPED.length);
         } else if (chain.nextRunsBesideAnother()) {
@@ -33,7 +35,7 @@ final class ChainRunner {
     }
 
     void endPart(ClientCall part, byte[] result, int offset, int length) {
-        Chain chain = pending.chainOf(part);
+        ClientChain chain = pending.chainOf(part);
         int index = part.partIndex;
         pending.remove(part);
         if (chain != null) {
@@ -44,7 +46,7 @@ final class ChainRunner {
     }
 
     /** Each of the calls is pending by itself, as a part of the chain, which waits for them all. */
-    private void beginSideBySide(Chain chain) {
+    private void beginSideBySide(ClientChain chain) {
         pending.tag(chain, false);
         chain.stayHome(home.nowMillis());
         chain.partsLeft = 1; // It counts as a part itself until all have begun.
@@ -54,7 +56,7 @@ final class ChainRunner {
         for (int index = first; more; index++) {
             // Many small parts take far more room than their chain was let in with.
             boolean extra = index - first >= PARTS_WITHOUT_ROOM && chain.nextLength() < PendingCall.SMALL_BYTES;
-            Share share = extra ? pending.shareWithRoom(false) : chain.share;
+            Share share = extra ? shares.withRoom(false) : chain.share;
             if (share == null) {
                 // Turned back, the rest could for ever be sent again behind parts that fail.
                 chain.nextPart = index;
@@ -78,7 +80,7 @@ final class ChainRunner {
         onPartEnded(chain);
     }
 
-    private void onPartEnded(Chain chain) {
+    private void onPartEnded(ClientChain chain) {
         if (--chain.partsLeft > 0) {
             return;
         }

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One call of a session, by itself or as a part of a {@link Chain}. Instances are reused, to make no garbage. */
-sealed class ClientCall extends PendingCall permits Chain {
+/** One call of a session, by itself or as a part of a {@link ClientChain}. Instances are reused, to make no garbage. */
+sealed class ClientCall extends PendingCall permits ClientChain {
     private static final int REUSED_BYTES = 256;
 
     private @Nullable Session session;
@@ -73,7 +73,7 @@ sealed class ClientCall extends PendingCall permits Chain {
     }
 
     /** Takes the call that the chain is at. */
-    final void becomePart(Chain chain, int index) {
+    final void becomePart(ClientChain chain, int index) {
         receive(chain.session(), chain.requestId, chain.bytes, chain.offset, chain.length, false);
         partIndex = index;
         heldFor = chain.heldFor;

@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Status;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.HashMap;
@@ -53,8 +54,8 @@ final class HandedBack {
         if (drain != null) {
             drain.lastHeardAt = home.nowMillis();
         }
-        if (drain != null || budget.hasRoomToWait(BYTES_EACH, RelayBudget.Fill.HANDED_BACK)) {
-            budget.addWaiting(BYTES_EACH);
+        if (drain != null || budget.waiting.hasRoomFor(BYTES_EACH, Fill.ALL)) {
+            budget.waiting.take(BYTES_EACH);
             requestIds.computeIfAbsent(session, _ -> new LongArrayFIFOQueue()).enqueue(requestId);
         } else {
             session.turnBack(requestId, ASK_AGAIN);
@@ -91,7 +92,7 @@ final class HandedBack {
             return;
         }
         nextRecallAt = now + RECALL_EVERY_MILLIS;
-        boolean room = budget.hasRoomToWait(0, RelayBudget.Fill.LARGE_CALLS);
+        boolean room = !budget.waiting.isAbove(Fill.HALF);
         for (int left = room ? RECALLED_WITH_ROOM : RECALLED_WITHOUT_ROOM; left > 0 && !isEmpty(); left--) {
             recallOne(requestIds.firstEntry().getKey());
         }
@@ -101,7 +102,7 @@ final class HandedBack {
         draining.remove(session);
         LongArrayFIFOQueue ids = requestIds.remove(session);
         if (ids != null) {
-            budget.addWaiting(-(long) ids.size() * BYTES_EACH);
+            budget.waiting.giveBack((long) ids.size() * BYTES_EACH);
         }
     }
 
@@ -124,7 +125,7 @@ final class HandedBack {
         if (!ids.isEmpty()) {
             requestIds.put(session, ids);
         }
-        budget.addWaiting(-BYTES_EACH);
+        budget.waiting.giveBack(BYTES_EACH);
         session.turnBack(requestId, ASK_AGAIN);
     }
 }

@@ -3,7 +3,7 @@ package io.muster.node.relay;
 import io.muster.objects.values.Footprint;
 
 /** What a relay has passed on and has no answer to yet: its bytes, its group, and when it is to be sent again. */
-abstract sealed class PendingCall permits ClientCall, Total {
+abstract sealed class PendingCall permits ClientCall, PendingTotal {
     /** A call or chain below this size is small. */
     static final int SMALL_BYTES = 2 << 10;
 
@@ -34,8 +34,12 @@ abstract sealed class PendingCall permits ClientCall, Total {
     /** Whether {@link #resendAt} is a short pause that the group asked for, rather than the guard against loss. */
     boolean deferred;
 
+    static int weightOf(int arrayBytes) {
+        return BOOKKEEPING_BYTES + (int) Footprint.ofArray(arrayBytes);
+    }
+
     int weight() {
-        return BOOKKEEPING_BYTES + (int) Footprint.ofArray(bytes.length);
+        return weightOf(bytes.length);
     }
 
     /** Of the call that is under way and any after it. */

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relay's unanswered calls, and the share of its budget that each is charged to. A call is found by its tag: a place in
+ * A relay's unanswered calls, and the share that each is charged to. A call is found by its tag: a place in
  * this table, a bit that asks to be told if it parks, and a serial number that no earlier run used.
  */
 final class PendingCalls {
@@ -32,11 +32,9 @@ final class PendingCalls {
     private final BitSet underWay = new BitSet();
 
     private final BitSet waiting = new BitSet();
-    private final RelayBudget budget;
+    private final RelayShares shares;
     private final Consumer<ClientCall> onRemoved;
     private long serial;
-    private long reserveBytes;
-    private long commonBytes;
     private int size;
     private int waitingCount;
 
@@ -44,10 +42,9 @@ final class PendingCalls {
     @SuppressWarnings("UnusedVariable")
     private long sink;
 
-    PendingCalls(RelayBudget budget, RandomGenerator random, Consumer<ClientCall> onRemoved) {
+    PendingCalls(RelayShares shares, RandomGenerator random, Consumer<ClientCall> onRemoved) {
         this.onRemoved = onRemoved;
-        this.budget = budget;
-        budget.addRelay();
+        this.shares = shares;
         serial = random.nextLong();
     }
 
@@ -63,35 +60,22 @@ final class PendingCalls {
         return waitingCount;
     }
 
-    /** The share with room for one more call that is not bulk. */
-    @Nullable
-    Share shareWithRoom(boolean mayUseReserve) {
-        if (places.size() - empty.size() >= MAX_CALLS) {
-            return null;
-        }
-        long limit = budget.bytesPerRelay();
-        if (mayUseReserve && reserveBytes <= limit / 2) {
-            return Share.RESERVE;
-        }
-        return commonBytes <= limit ? Share.COMMON : null;
-    }
-
-    /** Whether calls that park should make way at once. */
-    boolean isCrowded() {
-        return Math.max(commonBytes, reserveBytes) > budget.bytesPerRelay() / 4 || budget.bulk.isCrowded();
-    }
-
     /** Give it its bytes, and then {@link #charge} it. */
     ClientCall addCall(Share share) {
         return spareCalls.isEmpty() ? add(new ClientCall(), share) : (ClientCall) occupy(spareCalls.popInt(), share);
     }
 
-    Chain addChain(Share share) {
-        return spareChains.isEmpty() ? add(new Chain(), share) : (Chain) occupy(spareChains.popInt(), share);
+    ClientChain addChain(Share share) {
+        return spareChains.isEmpty()
+                ? add(new ClientChain(), share)
+                : (ClientChain) occupy(spareChains.popInt(), share);
     }
 
     <T extends PendingCall> T add(T call, Share share) {
         if (empty.isEmpty()) {
+            if (places.size() == MAX_CALLS) {
+                throw new IllegalStateException("credits let " + size + " calls into one relay");
+            }
             empty.add(places.size());
             places.add(null);
         }
@@ -115,8 +99,12 @@ final class PendingCalls {
     /** Charges what the call now weighs to this share, in place of its last charge. */
     void charge(PendingCall call, Share share) {
         int weight = call.weight();
-        add(share, weight); // First, or the room could be granted to another call meanwhile.
-        add(call.share, -call.chargedBytes);
+        if (share == call.share) {
+            shares.of(share).take(weight - call.chargedBytes);
+        } else {
+            shares.of(share).take(weight);
+            shares.of(call.share).giveBack(call.chargedBytes);
+        }
         call.chargedBytes = weight;
         move(call, share);
     }
@@ -159,8 +147,8 @@ final class PendingCalls {
 
     /** The chain of which the call is a part, unless that has ended. */
     @Nullable
-    Chain chainOf(ClientCall call) {
-        return call.isPart() && find(call.chainTag) instanceof Chain chain ? chain : null;
+    ClientChain chainOf(ClientCall call) {
+        return call.isPart() && find(call.chainTag) instanceof ClientChain chain ? chain : null;
     }
 
     boolean isAbandoned(PendingCall found) {
@@ -170,7 +158,7 @@ final class PendingCalls {
 
     void remove(PendingCall call) {
         int place = placeOf(call.tag);
-        add(call.share, -call.chargedBytes);
+        shares.of(call.share).giveBack(call.chargedBytes);
         if (call.share == Share.WAITING) {
             waiting.clear(place);
             waitingCount--;
@@ -183,8 +171,8 @@ final class PendingCalls {
             onRemoved.accept(own);
         }
         call.release();
-        IntArrayList spare = call instanceof Chain ? spareChains : spareCalls;
-        if (call instanceof Total || spare.size() >= SPARE_CALLS) {
+        IntArrayList spare = call instanceof ClientChain ? spareChains : spareCalls;
+        if (call instanceof PendingTotal || spare.size() >= SPARE_CALLS) {
             places.set(place, null);
             empty.add(place);
         } else {
@@ -227,15 +215,6 @@ final class PendingCalls {
     private void forEach(BitSet among, Consumer<PendingCall> action) {
         for (int place = among.nextSetBit(0); place >= 0; place = among.nextSetBit(place + 1)) {
             action.accept(Objects.requireNonNull(places.get(place)));
-        }
-    }
-
-    private void add(Share share, long bytes) {
-        switch (share) {
-            case RESERVE -> reserveBytes += bytes;
-            case COMMON -> commonBytes += bytes;
-            case BULK -> budget.bulk.add(bytes);
-            case WAITING -> budget.addWaiting(bytes);
         }
     }
 }

@@ -25,16 +25,17 @@ public final class Relay {
     final int origin;
     final RandomGenerator random;
     final RelayBudget budget;
+    final RelayShares shares;
     final PathCounters counters;
     final ByteReader reader = new ByteReader(new byte[0]);
     final Sessions sessions = new Sessions();
     final Writes writes = new Writes();
-    final BulkWrites bulkWrites = new BulkWrites();
     final RollCall rollCall;
     final PendingCalls pending;
     final HandedBack handedBack;
     final Intake intake;
     final CallSender sender;
+    final Resender resender;
     final RelayCombiner combiner;
     final TaskPort tasks;
     final CallRunner runner;
@@ -57,13 +58,15 @@ public final class Relay {
         this.home = home;
         this.random = random;
         this.budget = budget;
+        shares = budget.addRelay();
         this.counters = counters;
         origin = Envelopes.origin(home.node(), index);
         rollCall = new RollCall(homeCombiner.cohorts);
-        pending = new PendingCalls(budget, random, rollCall::onRemoved);
-        intake = new Intake(this, pending, budget, thread);
+        pending = new PendingCalls(shares, random, rollCall::onRemoved);
+        intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
-        sender = new CallSender(home, origin, groupIds, pending, budget, handedBack, counters, random);
+        sender = new CallSender(this, groupIds);
+        resender = new Resender(this);
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);
         runner = new CallRunner(this, new Admission(home, staleStampMillis));
@@ -110,7 +113,7 @@ public final class Relay {
 
     /** If not, a turn every {@link #RESTING_TICK_MILLIS} will do for the calls that are pending. */
     public boolean needsTicks() {
-        return !sender.onlyWaits() || !intake.isIdle() || !combiner.isIdle() || !tasks.isIdle() || replies.hasBulk();
+        return !resender.onlyWaits() || !intake.isIdle() || !combiner.isIdle() || !tasks.isIdle() || replies.hasBulk();
     }
 
     /** Whether calls are waiting to be let in. */
@@ -133,22 +136,22 @@ public final class Relay {
             replies.takeSomeOrdinary();
         }
         long now = home.nowMillis();
-        bulkWrites.beginTurn(now);
-        while (replies.hasBulk() && bulkWrites.hasRoomInTurn()) {
+        writes.beginBulk(now);
+        while (replies.hasBulk() && writes.hasRoomForBulkInTurn()) {
             replies.takeOneBulk();
         }
         if (runner.takeAnswered()) {
             lastAnsweredAt = now;
         }
-        budget.bulk.adapt(runner.takeSmallAnswered(), now);
-        sender.scanIfDue(now);
+        budget.adaptBulk(runner.takeSmallAnswered(), now);
+        resender.scanIfDue(now);
         intake.turn(now);
         combiner.turn(now);
         tasks.turn();
         sender.flush();
         writes.endTurn();
         reader.release();
-        return replies.hasOrdinary() || (replies.hasBulk() && bulkWrites.hasRoomInWindow()) || nanosUntilDue() == 0;
+        return replies.hasOrdinary() || (replies.hasBulk() && writes.hasCreditForBulk()) || nanosUntilDue() == 0;
     }
 
     /** The bytes are kept until {@code taken} has run. */
@@ -163,12 +166,13 @@ public final class Relay {
 
     /** The group has a new primary, or the link to it was broken: what was sent before may be lost. */
     public void resend(int group) {
-        sender.resendTo(group);
+        resender.resendTo(group);
     }
 
     /** Groups have split. Calls follow their objects, parked ones included. */
     public void useGroups(int[] ids) {
         sender.useGroups(ids);
+        resender.resendMoved();
     }
 
     /** This node cannot reach the group, though another might. */
@@ -186,7 +190,7 @@ public final class Relay {
 
     /** Whether groups have been answering its calls. */
     boolean isMakingProgress() {
-        return home.nowMillis() - lastAnsweredAt < CallSender.STALLED_MILLIS;
+        return home.nowMillis() - lastAnsweredAt < Resender.STALLED_MILLIS;
     }
 
     void forget(Session session) {

@@ -1,51 +1,42 @@
 package io.muster.node.relay;
 
+import io.muster.node.flow.Credits;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The memory that a node's relays may fill with calls, in units of the node's {@code queuedBytes}: half a unit for small
- * calls, one for bulk, one for the others, and three for calls that wait. So small calls never queue behind large ones,
- * and a call that waits holds nothing that the calls that it waits for need. Any thread may use it.
+ * The credits of a node's relays, in units of the node's {@code queuedBytes}: half a unit for small calls, one for bulk,
+ * one for the others, and three for calls that wait. Any thread may use it.
  */
 public final class RelayBudget {
     private static final int WAITING_UNITS = 3;
 
-    /** A call or chain of this size or more is bulk. */
-    final int bulkCallBytes;
+    /** Small calls share the log and the links with bulk, so while they are being made, no more than this is let in. */
+    private static final long BULK_BESIDE_SMALL_CALLS = 16 << 20;
 
-    final BulkShare bulk;
+    private static final long SMALL_CALLS_REMEMBERED_MILLIS = 100;
 
+    final Credits bulk;
+    final Credits waiting;
+
+    private final int bulkCallBytes;
     private final long unitBytes;
-    private final AtomicInteger relays = new AtomicInteger();
-
-    /** For the whole node, since one connection may bring all the waits. */
-    private final AtomicLong waiting = new AtomicLong();
+    private final List<RelayShares> relays = new ArrayList<>();
+    private volatile long narrowUntil;
 
     private final LongAdder heldBackCalls = new LongAdder();
     private final LongAdder refusedCalls = new LongAdder();
     private final AtomicInteger relaysHoldingCalls = new AtomicInteger();
 
-    /** How full the waiting share may be made. The cheaper a way to wait, the longer it stays open. */
-    enum Fill {
-        LARGE_CALLS(4),
-        SMALL_CALLS(7),
-        HANDED_BACK(8);
-
-        private final int eighths;
-
-        Fill(int eighths) {
-            this.eighths = eighths;
-        }
-    }
-
     public RelayBudget(long unitBytes) {
         this.unitBytes = unitBytes;
         bulkCallBytes = Math.clamp(unitBytes, PendingCall.SMALL_BYTES, Frames.BULK_BYTES);
-        bulk = new BulkShare(unitBytes);
+        bulk = new Credits(unitBytes);
+        waiting = new Credits(WAITING_UNITS * unitBytes);
     }
 
     /** How many calls have ever had to wait for room, or been turned back for lack of it. */
@@ -80,21 +71,33 @@ public final class RelayBudget {
         heldBackCalls.increment();
     }
 
-    void addRelay() {
-        relays.incrementAndGet();
+    synchronized RelayShares addRelay() {
+        relays.add(new RelayShares(bulk, waiting));
+        relays.forEach(shares -> shares.setOwnUnit(unitBytes / relays.size()));
+        return relays.getLast();
     }
 
-    /** A relay's part of one unit. */
-    long bytesPerRelay() {
-        return unitBytes / relays.get();
+    boolean isBulk(int callBytes) {
+        return callBytes >= bulkCallBytes;
     }
 
-    /** Relays that ask at once can pass the limit together, by one call each. */
-    boolean hasRoomToWait(long bytes, Fill fill) {
-        return waiting.get() + bytes <= WAITING_UNITS * unitBytes / 8 * fill.eighths;
+    /** For the node's own calls, which do not wait their turn. The relay stops reading instead. */
+    Share shareBySize(int callBytes) {
+        return isBulk(callBytes) ? Share.BULK : Share.COMMON;
     }
 
-    void addWaiting(long bytes) {
-        waiting.addAndGet(bytes);
+    /** A relay calls it in each turn. It takes the lock only a few times a second. */
+    void adaptBulk(boolean smallCallsAnswered, long now) {
+        long until = narrowUntil;
+        if (smallCallsAnswered && until - now < SMALL_CALLS_REMEMBERED_MILLIS) {
+            limitBulk(Math.min(unitBytes, BULK_BESIDE_SMALL_CALLS), now + 2 * SMALL_CALLS_REMEMBERED_MILLIS);
+        } else if (until != 0 && now >= until) {
+            limitBulk(unitBytes, 0);
+        }
+    }
+
+    private synchronized void limitBulk(long bytes, long until) {
+        narrowUntil = until;
+        bulk.setLimit(bytes);
     }
 }

@@ -2,6 +2,8 @@ package io.muster.node.relay;
 
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Loans;
 import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
@@ -9,8 +11,6 @@ import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /**
  * A relay's part in combining. A member's arguments go into its node's total and are not kept, so a round takes memory
@@ -24,15 +24,14 @@ final class RelayCombiner {
 
     private final Relay relay;
     private final HomeCombiner.Port port;
-
-    private final Deque<Sent> sent = new ArrayDeque<>();
-    private long bytesInWindow;
-
-    private record Sent(OpenCall call, int bytes, long atMillis) {}
+    private final Credits credits;
+    private final Loans loans;
 
     RelayCombiner(Relay relay, HomeCombiner.Port port) {
         this.relay = relay;
         this.port = port;
+        credits = relay.shares.totals;
+        loans = new Loans(credits, Resender.SLOW_MILLIS);
     }
 
     /** Makes a member of the call that the view is on, if it can be one. Its tag and fingerprint must be set. */
@@ -55,15 +54,10 @@ final class RelayCombiner {
 
     /** Sends some of the combined calls that are due. */
     void turn(long now) {
-        // A group that has stopped answering must not hold up the calls of the others.
-        while (!sent.isEmpty()
-                && (sent.getFirst().call().isSettled() || now - sent.getFirst().atMillis() >= CallSender.SLOW_MILLIS)) {
-            bytesInWindow -= sent.removeFirst().bytes();
-        }
+        loans.collectDue(now);
         OpenCall due;
-        for (long before = bytesInWindow;
-                bytesInWindow - before < BYTES_PER_TURN && maySend() && (due = port.nextDue()) != null; ) {
-            send(due, now);
+        for (long bytes = 0; bytes < BYTES_PER_TURN && maySend() && (due = port.nextDue()) != null; ) {
+            bytes += send(due, now);
         }
     }
 
@@ -73,14 +67,14 @@ final class RelayCombiner {
     }
 
     boolean isIdle() {
-        return sent.isEmpty() && port.isEmpty();
+        return loans.isEmpty() && port.isEmpty();
     }
 
-    void onReply(Total total, Status status) {
+    void onReply(PendingTotal total, Status status) {
         if (status == Status.RESEND || status == Status.RESEND_ALONE) {
             relay.sender.onSumSpoiled(total, status == Status.RESEND_ALONE);
         } else if (status == Status.PARKED) {
-            relay.sender.onParked(total);
+            relay.resender.onParked(total);
         } else if (status.outcome() != Status.Outcome.SEND_AGAIN) {
             onSettled(total);
         } else if (status != Status.REPEATED) {
@@ -89,22 +83,22 @@ final class RelayCombiner {
     }
 
     /** The group has applied the total or told its members what to do. */
-    private void onSettled(Total total) {
+    private void onSettled(PendingTotal total) {
         if (!total.wasResent()) {
             port.observeRoundTrip(total.sentAtNanos);
         }
         relay.pending.remove(total);
     }
 
-    /** Calls go on combining while much is on its way. What is sent for lack of memory is charged to the relay, which then stops reading. */
+    /** What is sent for lack of memory is charged to the relay, which then stops reading. */
     private boolean maySend() {
-        return bytesInWindow < relay.budget.bytesPerRelay() || port.isOverfull();
+        return credits.isOpen() || port.isOverfull();
     }
 
-    private void send(OpenCall combined, long now) {
+    /** Returns its size. */
+    private int send(OpenCall combined, long now) {
         int bytes = combined.bytes() + SENDER_AND_HEADER_BYTES;
-        Total call =
-                relay.pending.add(new Total(combined), bytes >= relay.budget.bulkCallBytes ? Share.BULK : Share.COMMON);
+        PendingTotal call = relay.pending.add(new PendingTotal(combined), relay.budget.shareBySize(bytes));
         relay.pending.tag(call, false);
         combined.sendFrom(relay.origin, call.tag);
         ByteWriter out = new ByteWriter(bytes);
@@ -114,12 +108,13 @@ final class RelayCombiner {
         call.hold(out);
         if (out.size() > CombinedView.MAX_BYTES) {
             relay.pending.remove(call); // Its members find no record, and in the end travel alone.
-            return;
+            return 0;
         }
         call.sentAtNanos = port.nanos();
         relay.pending.charge(call, call.share);
         relay.sender.start(call, false);
-        sent.add(new Sent(combined, out.size(), now));
-        bytesInWindow += out.size();
+        credits.take(out.size());
+        call.loan = loans.lend(out.size(), now);
+        return out.size();
     }
 }

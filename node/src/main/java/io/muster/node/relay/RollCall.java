@@ -34,7 +34,7 @@ final class RollCall {
 
     /** The cohort to hold the totals of the chain's next step for, if it is the last step with totals before an arrival. */
     @Nullable
-    Cohort cohortAhead(Chain chain) {
+    Cohort cohortAhead(ClientChain chain) {
         Places places = chain.session().places;
         return chain.hasNext() && places.count > 0 && !chain.countedBack && leadsToArrival(chain)
                 ? places.cohort
@@ -95,7 +95,7 @@ final class RollCall {
         }
     }
 
-    private boolean leadsToArrival(Chain chain) {
+    private boolean leadsToArrival(ClientChain chain) {
         chain.wrapRest(rest);
         try {
             for (boolean beside = chain.runsBesideNext(); beside; ) {

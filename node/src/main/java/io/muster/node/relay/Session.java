@@ -1,16 +1,15 @@
 package io.muster.node.relay;
 
+import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
@@ -18,7 +17,6 @@ public final class Session {
     /** Well within the silence after which a client leaves for another node. */
     public static final long REASSURE_EVERY_MILLIS = 200;
 
-    private static final int ADDRESSES_OFFERED = 8;
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int HELD_BYTES = 256;
     private static final int MODEST_CALLS = 1024;
@@ -32,6 +30,10 @@ public final class Session {
     /** Whether the client waits to be told that there is room for its bulk. */
     boolean wantsRoom;
 
+    /** The credit for its next bulk call. */
+    @Nullable
+    Loan grant;
+
     final int number;
     final CombiningRecord combining = new CombiningRecord();
     final RollCall.Places places = new RollCall.Places();
@@ -44,6 +46,7 @@ public final class Session {
 
     private long heardAt;
     private @Nullable ByteWriter gathered;
+    private @Nullable Loan unsentBulk;
     private int unanswered;
     private boolean closed;
     private boolean toldToMove;
@@ -78,7 +81,7 @@ public final class Session {
             long requestId = in.varint();
             unanswered++;
             turnBack(requestId, Admission.refusalUnread(in, type == Frames.CHAIN, length));
-            relay.intake.endGrant(this);
+            endGrant();
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());
         }
@@ -130,6 +133,17 @@ public final class Session {
 
     void resume() {
         connection.resume();
+    }
+
+    boolean hasGrant(int length) {
+        return grant != null && grant.bytes() >= length;
+    }
+
+    void endGrant() {
+        if (grant != null) {
+            grant.repay();
+            grant = null;
+        }
     }
 
     void grantRoom() {
@@ -188,12 +202,12 @@ public final class Session {
 
     void reply(ClientCall call, byte[] bytes, int offset, int length) {
         answered();
-        ByteWriter out = call instanceof Chain chain ? withHeldReplies(chain) : buffer();
+        ByteWriter out = call instanceof ClientChain chain ? withHeldReplies(chain) : buffer();
         send(writeReply(out, call.requestId, bytes, offset, length));
     }
 
     /** For a call of a chain that goes on. Small replies wait, to share a write with the last. */
-    void holdReply(Chain chain, byte[] bytes, int offset, int length) {
+    void holdReply(ClientChain chain, byte[] bytes, int offset, int length) {
         if (chain.heldReplies.size() + length <= HELD_BYTES) {
             writeReply(chain.heldReplies, chain.requestId, bytes, offset, length);
         } else {
@@ -202,7 +216,7 @@ public final class Session {
     }
 
     /** The same for one of the calls that a chain runs side by side. */
-    void holdPart(Chain chain, int index, byte[] bytes, int offset, int length) {
+    void holdPart(ClientChain chain, int index, byte[] bytes, int offset, int length) {
         boolean held = chain.heldReplies.size() + length <= HELD_BYTES;
         ByteWriter out = held ? chain.heldReplies : withHeldReplies(chain);
         int begun = Frames.begin(out, Frames.PART);
@@ -212,18 +226,18 @@ public final class Session {
         }
     }
 
-    void endWithHeldReplies(Chain chain) {
+    void endWithHeldReplies(ClientChain chain) {
         answered();
         sendHeldReplies(chain);
     }
 
-    void sendHeldReplies(Chain chain) {
+    void sendHeldReplies(ClientChain chain) {
         if (!chain.heldReplies.isEmpty()) {
             send(withHeldReplies(chain));
         }
     }
 
-    private ByteWriter withHeldReplies(Chain chain) {
+    private ByteWriter withHeldReplies(ClientChain chain) {
         ByteWriter out = buffer().raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
         chain.heldReplies.clear();
         return out;
@@ -264,10 +278,27 @@ public final class Session {
             connection.send(out.array(), out.size());
             relay.writes.countWrite();
             if (out.size() >= Frames.BULK_BYTES) {
-                relay.bulkWrites.onWritten(connection, out.size(), relay.home.nowMillis());
+                onBulkWritten(out.size());
             }
         }
         relay.writes.returnBuffer(out);
+    }
+
+    /** Only its latest counts, since a connection that is far behind is given no more. */
+    private void onBulkWritten(int bytes) {
+        relay.writes.countBulk(bytes);
+        onCaughtUp();
+        if (connection.isBehind()) {
+            unsentBulk = relay.writes.lendUntilSent(bytes, relay.home.nowMillis());
+        }
+    }
+
+    /** The socket has taken all that was sent. */
+    public void onCaughtUp() {
+        if (unsentBulk != null) {
+            unsentBulk.repay();
+            unsentBulk = null;
+        }
     }
 
     void flush() {
@@ -309,25 +340,12 @@ public final class Session {
         } else {
             // In one write, or a client that is only trying this node could move here before it hears the rest.
             ByteWriter out = new ByteWriter();
-            writeFrame(out, Frames.WELCOME, this::writeWelcome);
+            writeFrame(out, Frames.WELCOME, body -> Greeting.write(body, relay.home, relay.random));
             toldToMove = relay.sessions.isShedding() || !relay.home.isServing();
             if (toldToMove) {
                 writeFrame(out, Frames.MOVE_ON, _ -> {});
             }
             connection.send(out.array(), out.size());
-        }
-    }
-
-    private void writeWelcome(ByteWriter out) {
-        RelayNode home = relay.home;
-        RandomGenerator random = relay.random;
-        out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
-        List<String> addresses = home.addresses();
-        int count = Math.min(ADDRESSES_OFFERED, addresses.size());
-        out.varint(home.announcedTime()).varint(count);
-        int first = count == 0 ? 0 : random.nextInt(addresses.size());
-        for (int i = 0; i < count; i++) {
-            out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));
         }
     }
 

@@ -125,12 +125,10 @@ final class TaskPort implements BatcherPort {
         }
     }
 
-    /** It does not wait its turn among the clients, but is charged like theirs, so the relay stops reading. */
     @Override
     public void call(ByteWriter call, Runnable stuck, Consumer<byte[]> result) {
         due.add(() -> {
-            Share share = call.size() >= relay.budget.bulkCallBytes ? Share.BULK : Share.COMMON;
-            relay.openTrusted(new Answer(stuck, result), Role.NODE).make(share, call);
+            relay.openTrusted(new Answer(stuck, result), Role.NODE).make(relay.budget.shareBySize(call.size()), call);
         });
     }
 

@@ -1,6 +1,7 @@
 package io.muster.node.relay;
 
-import io.muster.node.relay.RelayBudget.Fill;
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.Predicate;
@@ -18,7 +19,8 @@ final class WaitingCalls {
     private static final int RESENT_BYTES_AT_ONCE = 1 << 20;
 
     private final PendingCalls pending;
-    private final RelayBudget budget;
+    private final RelayShares shares;
+    private final Credits credits;
     private final HandedBack handedBack;
     private final Predicate<PendingCall> resendIfDue;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
@@ -26,9 +28,10 @@ final class WaitingCalls {
     private int nextPlace;
     private long nextSliceAt;
 
-    WaitingCalls(PendingCalls pending, RelayBudget budget, HandedBack handedBack, Predicate<PendingCall> resendIfDue) {
+    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, Predicate<PendingCall> resendIfDue) {
         this.pending = pending;
-        this.budget = budget;
+        this.shares = shares;
+        credits = shares.of(Share.WAITING);
         this.handedBack = handedBack;
         this.resendIfDue = resendIfDue;
     }
@@ -42,11 +45,11 @@ final class WaitingCalls {
             own.trim();
         }
         if (!hasRoomFor(call) && !isTrusted(call)) {
-            if (!pending.isCrowded()) {
+            if (!shares.isCrowded()) {
                 pending.charge(call, call.share);
                 return;
             }
-            if (call instanceof Chain chain) {
+            if (call instanceof ClientChain chain) {
                 chain.dropLaterCalls();
             }
             if (!hasRoomFor(call)) {
@@ -60,7 +63,7 @@ final class WaitingCalls {
     /** A part takes its chain with it. The members of a total find out for themselves that it has gone. */
     private void handBack(PendingCall call) {
         if (call instanceof ClientCall own) {
-            Chain chain = own instanceof Chain itself ? itself : pending.chainOf(own);
+            ClientChain chain = own instanceof ClientChain itself ? itself : pending.chainOf(own);
             if (chain != null) {
                 own.session().sendHeldReplies(chain);
             }
@@ -120,7 +123,7 @@ final class WaitingCalls {
 
     /** One call takes the room of twenty request ids, so as those pile up, calls are turned into more of them. */
     private boolean mustMakeWay(PendingCall call) {
-        return !budget.hasRoomToWait(0, Fill.SMALL_CALLS) && call instanceof ClientCall && !isTrusted(call);
+        return credits.isAbove(Fill.NEARLY_ALL) && call instanceof ClientCall && !isTrusted(call);
     }
 
     private void endSweep() {
@@ -132,6 +135,6 @@ final class WaitingCalls {
     }
 
     private boolean hasRoomFor(PendingCall call) {
-        return budget.hasRoomToWait(call.weight(), call.isSmall() ? Fill.SMALL_CALLS : Fill.LARGE_CALLS);
+        return credits.hasRoomFor(call.weight(), call.isSmall() ? Fill.NEARLY_ALL : Fill.HALF);
     }
 }

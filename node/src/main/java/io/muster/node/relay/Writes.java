@@ -1,5 +1,8 @@
 package io.muster.node.relay;
 
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
+import io.muster.node.flow.Loans;
 import io.muster.protocol.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,10 +17,23 @@ final class Writes {
     private static final int MOST_TURNS_TO_ANSWER = 16;
     private static final int SPARE_BUFFERS = 16;
 
+    /**
+     * Written all at once, thousands of very large replies would share the network and end together, with each client's
+     * small replies stuck behind its own. So a few go at a time, and the relay reads its sockets between them.
+     */
+    private static final int BULK_BYTES_PER_TURN = 512 << 10;
+
+    private static final int UNSENT_BULK_BYTES = 4 << 20;
+    private static final long BULK_PATIENCE_MILLIS = 20;
+
+    private final Credits unsentBulk = new Credits(UNSENT_BULK_BYTES);
+    private final Loans bulkLoans = new Loans(unsentBulk, BULK_PATIENCE_MILLIS);
+
     private final List<Session> toFlush = new ArrayList<>();
     private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
     private int callsRead;
     private int left;
+    private long bulkBytesLeft;
 
     void countCall() {
         callsRead++;
@@ -38,6 +54,29 @@ final class Writes {
 
     void countWrite() {
         left--;
+    }
+
+    void beginBulk(long now) {
+        bulkBytesLeft = BULK_BYTES_PER_TURN;
+        bulkLoans.collectDue(now);
+    }
+
+    boolean hasRoomForBulkInTurn() {
+        return bulkBytesLeft > 0 && hasCreditForBulk();
+    }
+
+    boolean hasCreditForBulk() {
+        return unsentBulk.hasRoomFor(1, Fill.ALL);
+    }
+
+    void countBulk(int bytes) {
+        bulkBytesLeft -= bytes;
+    }
+
+    /** For bulk that its socket has not taken at once. */
+    Loans.Loan lendUntilSent(int bytes, long now) {
+        unsentBulk.take(bytes);
+        return bulkLoans.lend(bytes, now);
     }
 
     void flushAtEndOfTurn(Session session) {

@@ -1,5 +1,7 @@
 package io.muster.server.client;
 
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
 import io.muster.protocol.Limits;
@@ -75,7 +77,7 @@ final class ClientConnection extends FrameReader implements Connection {
 
     @Override
     protected byte @Nullable [] arrayFor(int length, boolean arrived) {
-        if (paused) {
+        if (paused || awaitsMemory) {
             return null;
         }
         if (arrived && length <= host.scratch().length) {
@@ -84,20 +86,7 @@ final class ClientConnection extends FrameReader implements Connection {
         if (length > memory.largestFrameBytes) {
             return new byte[SMALL_FRAME_BYTES];
         }
-        if (length > SMALL_FRAME_BYTES) {
-            if (!reserve(length)) {
-                awaitMemory();
-                return null;
-            }
-            reservedBytes = length;
-            watch();
-        }
-        if (awaitsMemory) {
-            awaitsMemory = false;
-            host.stopWaiting(this);
-            readIfAble();
-        }
-        return new byte[length];
+        return length <= SMALL_FRAME_BYTES || reservedBytes > 0 || reserve(length) ? new byte[length] : null;
     }
 
     @Override
@@ -143,9 +132,8 @@ final class ClientConnection extends FrameReader implements Connection {
     @Override
     protected void onClosed() {
         silenceCheck.cancel(false);
-        host.stopWaiting(this);
         releaseReservation();
-        memory.unsent().giveBack(backlogBytes);
+        memory.unsent.giveBack(backlogBytes);
         backlogBytes = 0;
         session.closed();
     }
@@ -175,7 +163,7 @@ final class ClientConnection extends FrameReader implements Connection {
     public boolean hasRoomFor(int bytes) {
         return channel().isActive()
                 && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
-                && memory.unsent().hasRoomFor(bytes);
+                && memory.unsent.hasRoomFor(bytes, Fill.MOST);
     }
 
     @Override
@@ -193,18 +181,6 @@ final class ClientConnection extends FrameReader implements Connection {
         if (channel().isWritable()) {
             countBacklog();
         }
-    }
-
-    /** Tries again to find room for the frame that is waiting. */
-    void retryFrame() {
-        if (isEnding()) {
-            host.stopWaiting(this);
-        }
-        readHeldBack();
-    }
-
-    void reassure() {
-        session.reassure();
     }
 
     /** A client that has vanished sends nothing more. One that was only idle or frozen connects again. */
@@ -226,26 +202,52 @@ final class ClientConnection extends FrameReader implements Connection {
             return;
         }
         if (backlog < backlogBytes) {
-            memory.unsent().giveBack(backlogBytes - backlog);
-        } else if (!memory.unsent().tryTake(backlog - backlogBytes)) {
+            memory.unsent.giveBack(backlogBytes - backlog);
+        } else if (!memory.unsent.tryTake(backlog - backlogBytes, Fill.ALL)) {
             channel().close();
             return;
         }
         backlogBytes = backlog;
+        if (backlog == 0) {
+            session.onCaughtUp();
+        }
         readIfAble();
         watch();
     }
 
+    /** Returns false if the frame must wait for its turn. */
     private boolean reserve(int length) {
-        return length <= ORDINARY_FRAME_BYTES
-                ? memory.halfReceived().tryTake(length)
-                : host.mayReserve(this) && memory.halfReceived().tryTakeModestly(length);
+        Credits credits = memory.halfReceived;
+        boolean ordinary = length <= ORDINARY_FRAME_BYTES;
+        Fill fill = ordinary ? Fill.ALL : Fill.MOST;
+        if (ordinary ? credits.tryTake(length, fill) : credits.tryGrant(length, fill)) {
+            reservedBytes = length;
+            watch();
+            return true;
+        }
+        awaitsMemory = true;
+        readIfAble();
+        Future<?> reassurance = host.thread().every(Session.REASSURE_EVERY_MILLIS, session::reassure);
+        credits.request(
+                length,
+                fill,
+                () -> host.thread().execute(() -> {
+                    reassurance.cancel(false);
+                    onReserved(length);
+                }));
+        return false;
     }
 
-    private void awaitMemory() {
-        awaitsMemory = true;
-        host.startWaiting(this);
-        readIfAble();
+    private void onReserved(int length) {
+        awaitsMemory = false;
+        reservedBytes = length;
+        if (isEnding()) {
+            releaseReservation();
+        } else {
+            watch();
+            readHeldBack();
+            readIfAble();
+        }
     }
 
     private void readIfAble() {
@@ -254,7 +256,7 @@ final class ClientConnection extends FrameReader implements Connection {
 
     private void releaseReservation() {
         if (reservedBytes > 0) {
-            memory.halfReceived().giveBack(reservedBytes);
+            memory.halfReceived.giveBack(reservedBytes);
             reservedBytes = 0;
         }
     }
@@ -278,9 +280,7 @@ final class ClientConnection extends FrameReader implements Connection {
     private void checkLater(long progressBefore, int watches) {
         host.thread().after(WATCH_MILLIS, () -> {
             countBacklog();
-            boolean scarce = reservedBytes > 0
-                    ? memory.halfReceived().isScarce()
-                    : memory.unsent().isScarce();
+            boolean scarce = (reservedBytes > 0 ? memory.halfReceived : memory.unsent).isAbove(Fill.HALF);
             if (!holdsMemory()) {
                 watched = false;
             } else if (progress() - progressBefore >= PROGRESS_BYTES) {

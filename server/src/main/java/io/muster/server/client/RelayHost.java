@@ -2,15 +2,11 @@ package io.muster.server.client;
 
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
-import io.muster.node.relay.Session;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.SequencedSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +27,10 @@ public final class RelayHost {
     private final Function<String, @Nullable Role> authenticate;
     private final byte[] scratch = new byte[SharedReadBuffer.BYTES];
     private final SocketWriter writer = new SocketWriter();
-    private final SequencedSet<ClientConnection> awaitingMemory = new LinkedHashSet<>();
     private final long idleMillis;
     private boolean tickDue;
     private boolean restingTickDue;
     private boolean alarmSet;
-    private boolean reassuranceDue;
 
     public RelayHost(
             Relay relay,
@@ -69,9 +63,8 @@ public final class RelayHost {
 
     /** Returns whether the relay has work left. */
     public boolean turn() {
-        admitWaitingFrames();
         boolean more = relay.turn();
-        if (!tickDue && (relay.needsTicks() || !awaitingMemory.isEmpty())) {
+        if (!tickDue && relay.needsTicks()) {
             tickDue = true;
             thread.after(Relay.TICK_MILLIS, () -> tickDue = false);
         } else if (!tickDue && !restingTickDue && relay.hasPending()) {
@@ -79,13 +72,6 @@ public final class RelayHost {
             thread.after(Relay.RESTING_TICK_MILLIS, () -> restingTickDue = false);
         }
         wakeWithin(relay.nanosUntilDue());
-        if (!reassuranceDue && !awaitingMemory.isEmpty()) {
-            reassuranceDue = true;
-            thread.after(Session.REASSURE_EVERY_MILLIS, () -> {
-                reassuranceDue = false;
-                List.copyOf(awaitingMemory).forEach(ClientConnection::reassure);
-            });
-        }
         return more;
     }
 
@@ -98,34 +84,11 @@ public final class RelayHost {
     }
 
     boolean isShortOfRoom() {
-        return !awaitingMemory.isEmpty() || relay.isHoldingBack();
+        return memory.halfReceived.hasLine() || relay.isHoldingBack();
     }
 
     long idleMillis() {
         return idleMillis;
-    }
-
-    private void admitWaitingFrames() {
-        for (int left = awaitingMemory.size(); left > 0 && !awaitingMemory.isEmpty(); left--) {
-            ClientConnection first = awaitingMemory.getFirst();
-            first.retryFrame();
-            if (!awaitingMemory.isEmpty() && awaitingMemory.getFirst() == first) {
-                return;
-            }
-        }
-    }
-
-    /** Large frames get their memory in order of arrival, so that the largest are not starved. */
-    boolean mayReserve(ClientConnection connection) {
-        return awaitingMemory.isEmpty() || awaitingMemory.getFirst() == connection;
-    }
-
-    void startWaiting(ClientConnection connection) {
-        awaitingMemory.add(connection);
-    }
-
-    void stopWaiting(ClientConnection connection) {
-        awaitingMemory.remove(connection);
     }
 
     SocketWriter writer() {

@@ -80,8 +80,8 @@ public final class EventThread implements Executor {
         return loop.schedule(Fatal.guard(task), delayNanos, NANOSECONDS);
     }
 
-    public void every(long periodMillis, Runnable task) {
-        loop.scheduleWithFixedDelay(Fatal.guard(task), periodMillis, periodMillis, MILLISECONDS);
+    public ScheduledFuture<?> every(long periodMillis, Runnable task) {
+        return loop.scheduleWithFixedDelay(Fatal.guard(task), periodMillis, periodMillis, MILLISECONDS);
     }
 
     /** Closes the thread's sockets and waits for it to end. */

@@ -1,6 +1,7 @@
 package io.muster.server.redis;
 
 import io.muster.ext.redis.RedisError;
+import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Relay;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.client.RelayHost;
@@ -223,7 +224,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
-        if (wanted > reservedBytes && !port.memory().tryTake(wanted - reservedBytes)) {
+        if (wanted > reservedBytes && !port.memory().tryTake(wanted - reservedBytes, Fill.ALL)) {
             return false;
         }
         if (wanted < reservedBytes) {

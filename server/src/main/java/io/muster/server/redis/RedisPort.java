@@ -1,7 +1,7 @@
 package io.muster.server.redis;
 
+import io.muster.node.flow.Credits;
 import io.muster.node.relay.Role;
-import io.muster.server.client.ClientMemory.Allowance;
 import io.muster.server.client.RelayHost;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record RedisPort(
         String clusterId,
         Function<String, @Nullable Role> authenticate,
-        Allowance memory,
+        Credits memory,
         long admittedBytes,
         AtomicInteger waiting) {
     private static final long LEAST_BYTES = 96 << 20;
@@ -29,7 +29,7 @@ public record RedisPort(
         this(
                 clusterId,
                 authenticate,
-                new Allowance(Math.max(LEAST_BYTES, memoryBytes / 8)),
+                new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
                 Math.max(LEAST_ADMITTED_BYTES, memoryBytes / 32),
                 new AtomicInteger());
     }

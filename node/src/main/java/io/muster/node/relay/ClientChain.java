@@ -6,7 +6,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 
 /** Calls that came in one frame. It stands for each in turn, and the later ones follow that one in its bytes. */
-final class Chain extends ClientCall {
+final class ClientChain extends ClientCall {
     /** The replies to its earlier calls, so that all go out in one write. */
     final ByteWriter heldReplies = new ByteWriter(0);
 

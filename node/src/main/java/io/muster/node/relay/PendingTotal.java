@@ -1,18 +1,23 @@
 package io.muster.node.relay;
 
 import io.muster.node.combine.OpenCall;
+import io.muster.node.flow.Loans.Loan;
 import io.muster.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** A combined call's envelope. It has no client, and its group answers its members one by one. */
-final class Total extends PendingCall {
+final class PendingTotal extends PendingCall {
     private final OpenCall combined;
 
     long sentAtNanos;
 
+    @Nullable
+    Loan loan;
+
     /** Whether it has spoiled a sum, and so must not be added to others again. */
     boolean goesApart;
 
-    Total(OpenCall combined) {
+    PendingTotal(OpenCall combined) {
         this.combined = combined;
         slot = combined.slot();
     }
@@ -34,5 +39,8 @@ final class Total extends PendingCall {
     @Override
     void release() {
         combined.settle();
+        if (loan != null) {
+            loan.repay();
+        }
     }
 }

@@ -1,0 +1,24 @@
+package io.muster.node.relay;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Frames;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** What a node tells a new client: a fresh id, the cluster's time, and some other nodes to turn to. */
+final class Greeting {
+    private static final int ADDRESSES_OFFERED = 8;
+
+    private Greeting() {}
+
+    static void write(ByteWriter out, RelayNode home, RandomGenerator random) {
+        out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
+        List<String> addresses = home.addresses();
+        int count = Math.min(ADDRESSES_OFFERED, addresses.size());
+        out.varint(home.announcedTime()).varint(count);
+        int first = count == 0 ? 0 : random.nextInt(addresses.size());
+        for (int i = 0; i < count; i++) {
+            out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));
+        }
+    }
+}

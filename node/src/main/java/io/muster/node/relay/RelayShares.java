@@ -1,0 +1,53 @@
+package io.muster.node.relay;
+
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credits that one relay draws on. Those for ordinary calls are its own, so that relays do not contend for each call.
+ * Those for bulk and for waits are the node's, since one connection may need all of them.
+ */
+final class RelayShares {
+    /** Credit for the totals that are on their way. Calls go on combining while there is none. */
+    final Credits totals = new Credits(0);
+
+    private final Credits reserve = new Credits(0);
+    private final Credits common = new Credits(0);
+    private final Credits bulk;
+    private final Credits waiting;
+
+    RelayShares(Credits bulk, Credits waiting) {
+        this.bulk = bulk;
+        this.waiting = waiting;
+    }
+
+    void setOwnUnit(long bytes) {
+        reserve.setLimit(bytes / 2);
+        common.setLimit(bytes);
+        totals.setLimit(bytes);
+    }
+
+    Credits of(Share share) {
+        return switch (share) {
+            case RESERVE -> reserve;
+            case COMMON -> common;
+            case BULK -> bulk;
+            case WAITING -> waiting;
+        };
+    }
+
+    /** The share that one more call may enter at once, if it is not bulk. */
+    @Nullable
+    Share withRoom(boolean mayUseReserve) {
+        if (mayUseReserve && reserve.isOpen()) {
+            return Share.RESERVE;
+        }
+        return common.isOpen() ? Share.COMMON : null;
+    }
+
+    /** Whether calls that park should make way at once. A line forms only when this holds. */
+    boolean isCrowded() {
+        return common.isAbove(Fill.QUARTER) || reserve.isAbove(Fill.QUARTER) || bulk.isAbove(Fill.QUARTER);
+    }
+}
