@@ -23,7 +23,7 @@ The first row is measured, and the others are estimated from profiles and timeli
 | The unreplicated server, on 12 cores | 19 | 23 | 48 |
 | Chains, fingerprints and additions, on 12 cores | 5 | 6 | 16 |
 | Release, read and first replies | 2 | 2 | 3 |
-| The last totals: three logs on one disk, at the 1 GB/s that we saw | 1 | 5 | 38 |
+| The last totals: added up, sent, logged and applied, at the 1 GB/s that we saw | 1 | 5 | 38 |
 | The last arrivals | 2 | 2 | 2 |
 | **Sum, if groups cost nothing** | **29** | **38** | **107** |
 | Target | 30 | 35 | 127 |
@@ -102,10 +102,53 @@ Our wrong guess was that the serial steps set the pace. The cores do: between th
 the kernel has two thirds; the node threads 66, the logs 33 and the backups 33. The node that leads the counter finishes last. The last totals and
 arrivals take 9 ms, mostly in recording members.
 
-**32 KiB, 148 ms.** The last merges come at 108, and the disk then needs 38 ms for 13 MB in each log.
+**32 KiB, 138 ms.** The last merges come at about 100, and the last totals take 37 to 42 more. We first blamed the disk, since each log
+gets 13 MB. That was wrong: with the logs on tmpfs the round took 154 ms against 158. The tail is the processor's, spread over the node,
+bulk, log and backup threads, and a whole round costs about 1,050 ms of CPU, which is 87 on twelve cores. The relays have half of it.
+
+| Of a relay's time at 32 KiB | Per cent |
+|---|---|
+| Reading sockets | 20 |
+| Writing the claims' replies, which wakes the clients; the totals | 14; 11 |
+| Exact additions | 13 |
+| `epoll` | 5 |
+| Fingerprints | 3 |
+| Writing totals; the scan of pending calls; pings | 2 each |
+
+Nothing else has over 2%. Snapshots take 14% of the node thread, and the compiler still had 7% of all samples after 16 s, on a busy machine.
+
+**256 KiB, 1,390 ms.** Rounds are so long that idle workers' pings take 15 to 22% of a relay, and snapshots 30% of the node thread.
+
+## A second pass
+
+Single runs on the quiet machine, or both sides within one run, so differences under 3 ms mean little.
+
+| Change, by itself unless it says otherwise | Without | With | Kept |
+|---|---|---|---|
+| Two CRCs for XXH3 in large calls' fingerprints (20 GB/s for 6), together with leaving large entries' copying to the bulk threads, 32 KiB | 158 | 138 | Yes |
+| All the replies that share a result in one turn, 4 KiB of doubles | 65.0 | 61.8 | Yes |
+| Finished totals proposed past the limit on entries in flight, 32 KiB | 138 | 144 | No |
+| Totals sent in a lull, 32 KiB | 138 | 148 | No |
+| Each relay pinned to a core, 4 KiB of longs | 54 | 59 | No |
+| A core for the node and log threads alone, 4 KiB of longs | 54 | 62 | No |
+| Backups, snapshots and compiler under `SCHED_IDLE` | | 2-6 less | No: a busy node would starve threads that it then has to wait for |
+| Three times the window for totals, 256 KiB | 1,431 | 1,353 | No: it triples the memory that a node must keep free |
+
+The new fingerprint at first broke reruns across an upgrade, as stored records hold the old one; `ReleasedDataIT` caught it. A call that differs
+from its record is now also tried with the old hash. A total's member has no arguments to hash, so it is first sent again alone.
+
+## What was not deleted
+
+| Candidate | Why it stays |
+|---|---|
+| `CombiningRecord` | Groups still find repeats by worker, so a rerun worker would spoil a total at each of its calls. |
+| `CallRate` | It chooses junctions for small calls on many machines, which no cohort covers. |
+| The result cache | It carries a shared result over each link once, also to readers that are in no cohort. |
+| The scan of pending calls | It now adapts to their number and costs 2% of a relay; it is what resends a lost call. |
 
 ## Next
 
 1. Number a fleet's workers in the directory, so that a cohort travels as a bitmap. It would matter most on many machines, where the like calls stay serial.
-2. Write the third copy of a large total after the commit. On one disk that is a third of the wait; on separate disks it gains nothing.
-3. Send a large shared result with `sendfile`, which spares a copy for each of 6,000 readers.
+2. Log arrivals early, as conditional on their cohort's totals, which takes 6,000 records out of the serial tail of a small round.
+3. Send exact totals in 10 bytes an element, not 12, and add them up at the primary on its idle relays.
+4. Send a large shared result with `sendfile`, which spares a copy for each of 6,000 readers.
