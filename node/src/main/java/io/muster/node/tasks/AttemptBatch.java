@@ -1,6 +1,7 @@
 package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
+import static java.util.function.Predicate.not;
 
 import io.muster.node.tasks.AttemptBatcher.Ending;
 import io.muster.objects.values.CommonResults;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +41,10 @@ final class AttemptBatch {
 
     private final IntSet tasks = new IntOpenHashSet();
     private final AttemptBatcher batcher;
+    private boolean written;
+
+    /** The set's answer to the claims that were made while the writes were being applied. */
+    private byte @Nullable [] grants;
 
     AttemptBatch(AttemptBatcher batcher, Piles piles, long now) {
         this.batcher = batcher;
@@ -95,16 +101,48 @@ final class AttemptBatch {
                 fail(port, result);
                 return;
             }
-            batcher.noteUnclaimed((Long) decision.get(1));
+            long unclaimed = (Long) decision.get(1);
+            batcher.noteUnclaimed(unclaimed);
             if (!(Boolean) decision.get(0)) {
                 staged.discard();
                 refused(port, setOf(decision.get(2)), setOf(decision.get(3)), again);
             } else if (receipts.length == 0) {
                 end(port, members, Ending.WON);
+            } else if (unclaimed > 0) {
+                applyAndClaim(port, staged);
             } else {
                 staged.apply(applied -> applied(port, applied));
             }
         });
+    }
+
+    /**
+     * The set cannot be done yet, so the workers need not wait until it has been told. They claim meanwhile, but get their
+     * next tasks only once the writes have been made, as those tasks may read them.
+     */
+    private void applyAndClaim(BatcherPort port, StagedBatch staged) {
+        List<WorkerCall> claimants = Claims.asManyAsFit(members);
+        if (claimants.isEmpty()) {
+            staged.write(() -> end(port, members, Ending.WON), failure -> fail(port, failure));
+            return;
+        }
+        Runnable goOn = () -> {
+            if (written && grants != null) {
+                batcher.onGrants(port, claimants, grants);
+                Set<WorkerCall> served = Set.copyOf(claimants);
+                end(port, members.stream().filter(not(served::contains)).toList(), Ending.WON);
+            }
+        };
+        Claims.ask(port, batcher, claimants, this::moveOn, result -> {
+            grants = result;
+            goOn.run();
+        });
+        staged.write(
+                () -> {
+                    written = true;
+                    goOn.run();
+                },
+                failure -> fail(port, failure));
     }
 
     private void applied(BatcherPort port, byte[] result) {

@@ -174,6 +174,10 @@ final class AttemptBatcher {
         claims.expect(caller.worker, hasRival);
     }
 
+    synchronized void onGrants(BatcherPort port, List<WorkerCall> callers, byte[] result) {
+        claims.onGrants(port, callers, result, false);
+    }
+
     /** How a batch ended for the members whose tasks are now done. */
     enum Ending {
         WON,

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 
 /**
  * Claims tasks for a batcher's workers, many in one call, and keeps those that get none waiting behind one call. So the set
@@ -120,23 +121,20 @@ final class Claims {
     private void send(BatcherPort port) {
         sendDue = false;
         while (!queued.isEmpty() && callsUnderWay < MOST_CALLS_UNDER_WAY) {
-            ByteWriter grant = batcher.set.operation("grant", batcher.count);
-            List<WorkerCall> callers = new ArrayList<>();
-            for (int tasks = 0;
-                    !queued.isEmpty() && grant.size() < MOST_BYTES_PER_CALL && tasks < MOST_TASKS_PER_CALL; ) {
-                WorkerCall caller = queued.remove();
-                grant.raw(Objects.requireNonNull(caller.claim));
-                tasks += caller.tasksWanted;
-                callers.add(caller);
-            }
+            List<WorkerCall> callers = asManyAsFit(queued);
+            callers.forEach(_ -> queued.remove());
             callsUnderWay++;
             Runnable stuck = () -> locked(() -> List.of(callers, queued).forEach(WorkerCall::moveOn));
-            port.callOnce(
-                    batcher.set.namespace(),
-                    NO_WAIT_LIMIT,
-                    grant,
+            ask(
+                    port,
+                    batcher,
+                    callers,
                     stuck,
-                    result -> locked(() -> onGrants(port, callers, result)));
+                    result -> locked(() -> {
+                        callsUnderWay--;
+                        onGrants(port, callers, result, exhausted);
+                        batcher.sealThoseDue(port, false);
+                    }));
         }
         if (!watching && !idle.isEmpty()) {
             watching = true;
@@ -149,20 +147,44 @@ final class Claims {
         }
     }
 
-    private void onGrants(BatcherPort port, List<WorkerCall> callers, byte[] result) {
-        callsUnderWay--;
+    /** The first of these that have claims, and that one call can carry. */
+    static List<WorkerCall> asManyAsFit(Iterable<WorkerCall> waiting) {
+        List<WorkerCall> callers = new ArrayList<>();
+        int bytes = 0;
+        int tasks = 0;
+        for (WorkerCall caller : waiting) {
+            if (bytes >= MOST_BYTES_PER_CALL || tasks >= MOST_TASKS_PER_CALL) {
+                break;
+            }
+            if (caller.claim != null) {
+                bytes += caller.claim.length;
+                tasks += caller.tasksWanted;
+                callers.add(caller);
+            }
+        }
+        return callers;
+    }
+
+    static void ask(
+            BatcherPort port, AttemptBatcher batcher, List<WorkerCall> callers, Runnable stuck, Consumer<byte[]> then) {
+        ByteWriter grant = batcher.set.operation("grant", batcher.count);
+        callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
+        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, then);
+    }
+
+    /** @param haveRivals whether the tasks had probably been handed out before */
+    void onGrants(BatcherPort port, List<WorkerCall> callers, byte[] result, boolean haveRivals) {
         if (!SetAddress.isOk(result)) {
             WorkerCall.fail(callers, result);
         } else if (SetAddress.valueOf(result) instanceof long[] grants) {
-            handOut(port, callers, grants);
+            handOut(port, callers, grants, haveRivals);
         } else {
             end(port, callers);
         }
         sendSoon(port);
-        batcher.sealThoseDue(port, false);
     }
 
-    private void handOut(BatcherPort port, List<WorkerCall> callers, long[] grants) {
+    private void handOut(BatcherPort port, List<WorkerCall> callers, long[] grants, boolean haveRivals) {
         List<WorkerCall> served = new ArrayList<>();
         IdentityHashMap<WorkerCall, byte[]> results = new IdentityHashMap<>(callers.size());
         int at = 1;
@@ -173,7 +195,7 @@ final class Claims {
             } else {
                 served.add(caller);
                 results.put(caller, Values.result(Arrays.copyOfRange(grants, at, at + tasks)));
-                working.put(caller.worker, exhausted);
+                working.put(caller.worker, haveRivals);
             }
             at += tasks;
         }

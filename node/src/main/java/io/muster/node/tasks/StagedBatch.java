@@ -31,7 +31,18 @@ final class StagedBatch {
 
     /** For a batch that is committed. Its result says whether all tasks are done, or is ABORTED if a write was refused. */
     void apply(Consumer<byte[]> then) {
-        applyFrom(0, then);
+        writeFrom(0, () -> tellTheSet(then), then);
+    }
+
+    /** As {@link #apply}, but goes on without waiting for the set to be told. */
+    void write(Runnable written, Consumer<byte[]> failed) {
+        writeFrom(
+                0,
+                () -> {
+                    tellTheSet(_ -> {});
+                    written.run();
+                },
+                failed);
     }
 
     /** For a batch that will never be committed. */
@@ -39,19 +50,23 @@ final class StagedBatch {
         callEach(receipts, this::discarding, _ -> {});
     }
 
-    private void applyFrom(int first, Consumer<byte[]> then) {
+    private void tellTheSet(Consumer<byte[]> then) {
+        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
+    }
+
+    private void writeFrom(int first, Runnable written, Consumer<byte[]> failed) {
         if (first == receipts.size()) {
-            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
+            written.run();
             return;
         }
         int end = endOfTurn(first);
         callEach(receipts.subList(first, end), this::applying, problems -> {
             if (problems.isEmpty()) {
-                applyFrom(end, then);
+                writeFrom(end, written, failed);
             } else if (SetAddress.isOk(problems.getFirst())) {
-                abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, then);
+                abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, failed);
             } else {
-                then.accept(problems.getFirst());
+                failed.accept(problems.getFirst());
             }
         });
     }

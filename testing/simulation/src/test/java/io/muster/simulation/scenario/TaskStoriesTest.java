@@ -162,6 +162,25 @@ class TaskStoriesTest extends CombiningStory {
     }
 
     @Test
+    void aWorkerClaimsWhileItsWritesAreMadeButBeginsItsNextTaskOnlyAfterThem() {
+        List<Integer> begun = new ArrayList<>();
+        Answer run = work(clientOnlyOf(c), 2, task -> {
+            begun.add(task.index());
+            task.value(ON_B).set(task.index());
+        });
+        until(a, Moment.BATCH_DECIDED);
+        Runnable thaw = b.pause();
+        assertNoAnswerFor(50 * MILLISECOND, run);
+        SimulatedClient driver = clientOnlyOf(a);
+        assertReturns(driver.follow(tasksOf(driver, 2).statusAsync().thenApply(it -> it.get("unclaimed"))), 0L);
+        assertThat(begun).containsExactly(0);
+
+        thaw.run();
+        assertThat(resultOf(run).isOk()).isTrue();
+        assertThat(read("value", ON_B, "get").value()).isEqualTo(1L);
+    }
+
+    @Test
     void vectorsOfTwoLengthsForANewKeyAbortTheSetAndTheRefusedTaskWritesNoMore() {
         List<Answer> runs = new ArrayList<>();
         for (Machine home : List.of(b, c)) {
