@@ -2,6 +2,7 @@ package io.muster.bench.methods;
 
 import io.muster.bench.methods.Subject.Sheet;
 import io.muster.bench.methods.Subject.Such;
+import io.muster.client.Allreduce;
 import io.muster.client.Barrier;
 import io.muster.client.Counter;
 import io.muster.client.Latch;
@@ -12,12 +13,16 @@ import io.muster.client.SharedObject;
 import io.muster.client.SharedQueue;
 import io.muster.client.SharedSemaphore;
 import io.muster.client.SharedValue;
+import io.muster.client.Task;
+import io.muster.client.Tasks;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -82,6 +87,8 @@ final class Catalogue {
                 it -> it.status().get("round"));
         used.time("await", Barrier::await, Barrier::awaitAsync, 1L, 2L);
         used.time("await (numbered)", it -> it.await(0, 1), it -> it.awaitAsync(0, 1), 1L, 2L);
+        used.time("arrive", Barrier::arrive, Barrier::arriveAsync, 1L, 2L);
+        used.time("await-round", it -> it.awaitRound(0), it -> it.awaitRoundAsync(0), 0L, 1L);
         Such inRoundOne = new Such(status -> Objects.equals(((Map<?, ?>) status).get("round"), 1L));
         used.time("status", Barrier::status, Barrier::statusAsync, inRoundOne, 1L);
         used.time("abort", Barrier::abort, Barrier::abortAsync, 0L, new Such(round -> (Long) round >= 1));
@@ -149,6 +156,61 @@ final class Catalogue {
 
         timeEntries(
                 entries(size(bytes), handles("map", bytes, name -> new Entry(muster.map(name), KEY)), value), value, 1);
+        timeAllreduce(value, bytes);
+        timeTasks(value, bytes);
+    }
+
+    private void timeAllreduce(long[] value, int bytes) {
+        Subject<Allreduce> fresh =
+                subject("allreduce", bytes, name -> muster.allreduce(name, 1), Allreduce::delete, it -> it.total(0));
+        Such gathered = new Such(all -> Arrays.deepEquals(((List<?>) all).toArray(), new Object[] {value}));
+        fresh.time("reduce", it -> it.reduce(0, 0, value), it -> it.reduceAsync(0, 0, value), value, value);
+        fresh.timeVoid("contribute", it -> it.contribute(0, 0, value), it -> it.contributeAsync(0, 0, value), value);
+        fresh.time(
+                "allgather", it -> it.allgather(0, 0, value), it -> it.allgatherAsync(0, 0, value), gathered, gathered);
+        fresh.time(
+                "broadcast", it -> it.broadcast(0, 0, 0, value), it -> it.broadcastAsync(0, 0, 0, value), value, value);
+        Subject<Allreduce> done = fresh.given(anew(it -> it.contribute(0, 0, value)));
+        done.time("total", it -> it.total(0), it -> it.totalAsync(0), value, value);
+        done.timeVoid("keep-from", it -> it.keepFrom(0), it -> it.keepFromAsync(0), value);
+        done.time("status", Allreduce::status, Allreduce::statusAsync, new Such(Map.class::isInstance), value);
+        done.time("abort", it -> it.abort("timed"), it -> it.abortAsync("timed"), 0L, value);
+    }
+
+    /** A set of one task, which merges into a map. A set's name cannot be used twice. */
+    private final class OneTask {
+        final SharedMap map;
+        final long[] value;
+        Tasks tasks;
+
+        OneTask(String name, long[] value) {
+            this.value = value;
+            map = muster.map(name);
+            tasks = muster.tasks(name, 1);
+        }
+
+        void renew() {
+            map.delete();
+            tasks = muster.tasks(UUID.randomUUID().toString(), 1);
+        }
+
+        CompletableFuture<?> merge(Task task) {
+            task.map(map.name()).merge(KEY, value);
+            return CompletableFuture.completedFuture(null);
+        }
+    }
+
+    private void timeTasks(long[] value, int bytes) {
+        Subject<OneTask> fresh =
+                subject("tasks", bytes, name -> new OneTask(name, value), OneTask::renew, it -> it.map.get(KEY));
+        fresh.timeVoid("run", it -> it.tasks.run(it::merge), it -> it.tasks.runAsync(it::merge), value);
+        Subject<OneTask> done = fresh.given(it -> {
+            it.renew();
+            it.tasks.run(it::merge);
+        });
+        done.timeVoid("await", it -> it.tasks.await(), it -> it.tasks.awaitAsync(), value);
+        Such allDone = new Such(status -> Objects.equals(((Map<?, ?>) status).get("done"), 1L));
+        done.time("status", it -> it.tasks.status(), it -> it.tasks.statusAsync(), allDone, value);
     }
 
     void timeCheckpoints(Muster named, int bytes) {
@@ -230,6 +292,8 @@ final class Catalogue {
         held.time("size", it -> it.map.size(), it -> it.map.sizeAsync(), keys, value);
         Such aPage = new Such(page -> holds(((SharedMap.Page) page).entries(), Math.min(keys, PAGE), value));
         held.time("page", it -> it.map.page(null, PAGE), it -> it.map.pageAsync(null, PAGE), aPage, value);
+        Such someKeys = new Such(names -> ((List<?>) names).size() == Math.min(keys, PAGE));
+        held.time("keys", it -> it.map.keys(null, PAGE), it -> it.map.keysAsync(null, PAGE), someKeys, value);
         if (keys <= MOST_KEYS_IN_A_RESULT) {
             Such everything = new Such(all -> holds((Map<?, ?>) all, keys, value));
             (keys > PAGE ? held.oneAtATime() : held)
