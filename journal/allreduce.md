@@ -41,6 +41,22 @@ that does not is refused, so the job as a whole never ends well with a wrong tot
 
 So a namespace is a run's identity here, as it is for tasks and named clients.
 
+### What a trial still found
+
+On nodes of 256 MiB, three Python parties, one of them at fault, came in both orders. Of 28 cases, 10 left the others waiting:
+
+| Case | Now |
+|---|---|
+| PARTY or PARTIES is no integer | Only ROUND has to be readable. |
+| `FULL` for the first party of the first round, when there was no object to tell | The object is made, unless the group is full, where the others get `FULL` too. Making it always would let refused calls fill the reserve. |
+| A value of 20 or 40 MiB, which the node turns away unread | The node calls `fail` itself. Passing on the call's start in its place would record another fingerprint than a retry has. A notice from the client would be needed in each client. |
+
+A node that dies between such a refusal and its notice still leaves the others waiting, as does a party that never sends its call.
+
+Loops of 1 MiB ran right for 200 rounds with 2 and 8 parties and for 100 with 32, as did 4 MiB, and six objects side by side.
+Named parties that save no checkpoint get `NO_ROOM` in round 49, since each total is a result that a rerun may ask for. The message
+now says so. With a checkpoint in every tenth round they ran all 200.
+
 ## One rendezvous
 
 `Rendezvous` holds the calls that wait, by round, and releases, withdraws, aborts and saves them for the latch, the barrier and the

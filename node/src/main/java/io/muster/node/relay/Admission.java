@@ -1,7 +1,10 @@
 package io.muster.node.relay;
 
+import io.muster.node.tasks.BatcherPort;
+import io.muster.objects.rendezvous.RefusedParty;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
@@ -33,9 +36,11 @@ final class Admission {
     static final byte[] STALE = Status.NOT_SENT.result("the call's stamp is not the cluster's time");
 
     private final RelayNode home;
+    private final BatcherPort ownCalls;
     private final long staleStampMillis;
 
-    Admission(RelayNode home, long staleStampMillis) {
+    Admission(RelayNode home, BatcherPort ownCalls, long staleStampMillis) {
+        this.ownCalls = ownCalls;
         this.home = home;
         this.staleStampMillis = staleStampMillis;
     }
@@ -74,12 +79,9 @@ final class Admission {
             return Status.TOO_LARGE.result("the arguments take " + call.argumentsLength() + " bytes; the limit is "
                     + Limits.MAX_PAYLOAD_BYTES);
         }
-        Role.Run run = role.run();
-        if (run != null && !run.clusterId().equals(home.clusterId())) {
-            return Status.DENIED.result("the run token is for another cluster");
-        }
-        if (run != null && !isWithin(run, call)) {
-            return Status.DENIED.result("a run token reaches only the objects of its namespace, " + run.name());
+        byte[] outOfReach = refusalOfRun(call, role);
+        if (outOfReach != null) {
+            return outOfReach;
         }
         if (isForNode(call)) {
             return null;
@@ -100,9 +102,20 @@ final class Admission {
         }
         boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();
         if (call.argumentsLength() > home.largestCallBytes() && !call.isSystem() && !call.isRead() && !mayHaveRun) {
-            return refusalForSize(call, call.argumentsLength());
+            return refusalForSize(call, call.argumentsLength(), role);
         }
         return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;
+    }
+
+    private byte @Nullable [] refusalOfRun(CallView call, Role role) {
+        Role.Run run = role.run();
+        if (run != null && !run.clusterId().equals(home.clusterId())) {
+            return Status.DENIED.result("the run token is for another cluster");
+        }
+        if (run != null && !isWithin(run, call)) {
+            return Status.DENIED.result("a run token reaches only the objects of its namespace, " + run.name());
+        }
+        return null;
     }
 
     /** A group could refuse an old stamp as expired, and would keep a future one's client until that time. */
@@ -114,16 +127,24 @@ final class Admission {
     }
 
     /** For a call or chain of which only the start has been read. */
-    static byte[] refusalUnread(ByteReader start, boolean chained, int bytes) {
+    byte[] refusalUnread(ByteReader start, boolean chained, int bytes, Role role) {
         int length = chained ? start.i32() & ~Frames.BESIDE_NEXT : bytes;
         CallView first = new CallView().wrap(start.array(), start.position(), Math.min(length, start.remaining()));
-        return refusalForSize(first, bytes);
+        return refusalForSize(first, bytes, role);
     }
 
     /** A retry may have run already, so only its group can tell an unnamed client that it did not. */
-    private static byte[] refusalForSize(CallView call, int bytes) {
-        Status status = call.kind() != CallHeader.GENERATED || call.isRetry() ? Status.NO_ROOM : Status.FULL;
-        return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
+    private byte[] refusalForSize(CallView call, int bytes, Role role) {
+        String cause = "a node's heap is too short of room for a call of " + bytes + " bytes";
+        if (call.kind() != CallHeader.GENERATED || call.isRetry()) {
+            return Status.NO_ROOM.result(cause);
+        }
+        // The other parties of an allreduce would wait for this call for ever.
+        ByteWriter notice = RefusedParty.notice(call, cause);
+        if (notice != null && !role.isRevoked() && refusalOfRun(call, role) == null) {
+            ownCalls.callOnce(call.namespace(), CallHeader.NO_WAIT_LIMIT, notice, () -> {}, _ -> {});
+        }
+        return Status.FULL.result(cause);
     }
 
     /** Of the system's calls, a run has only those by which a client finds its namespace. They record nothing. */

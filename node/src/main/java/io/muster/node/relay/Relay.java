@@ -38,6 +38,7 @@ public final class Relay {
     final Resender resender;
     final RelayCombiner combiner;
     final TaskPort tasks;
+    final Admission admission;
     final CallRunner runner;
 
     private final ReplyQueue replies;
@@ -69,7 +70,8 @@ public final class Relay {
         resender = new Resender(this);
         combiner = new RelayCombiner(this, homeCombiner.newPort(() -> thread.execute(() -> {})));
         tasks = new TaskPort(this, batchers, thread);
-        runner = new CallRunner(this, new Admission(home, staleStampMillis));
+        admission = new Admission(home, tasks, staleStampMillis);
+        runner = new CallRunner(this, admission);
         replies = new ReplyQueue(pending, runner::onReply);
     }
 

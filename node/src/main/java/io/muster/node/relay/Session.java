@@ -80,7 +80,7 @@ public final class Session {
             }
             long requestId = in.varint();
             unanswered++;
-            turnBack(requestId, Admission.refusalUnread(in, type == Frames.CHAIN, length));
+            turnBack(requestId, relay.admission.refusalUnread(in, type == Frames.CHAIN, length, role));
             endGrant();
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());

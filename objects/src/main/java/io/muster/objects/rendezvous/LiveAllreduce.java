@@ -18,7 +18,6 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.BitSet;
@@ -49,6 +48,8 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                     "broadcast",
                     GROWS,
                     "total",
+                    UPDATES,
+                    "fail",
                     UPDATES,
                     "keep-from",
                     SHRINKS,
@@ -86,6 +87,13 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                 forgetOldest(call);
                 call.complete(CommonResults.NULL);
             }
+            case "fail" -> {
+                RefusedParty refused =
+                        new RefusedParty(arguments.integer("PARTY"), arguments.integer("ROUND", 0, LAST_ROUND));
+                String reason = arguments.text("REASON");
+                arguments.end();
+                call.complete(CommonResults.of(failWithout(refused, reason, call)));
+            }
             case "status" -> {
                 arguments.end();
                 call.complete(Values.result(status()));
@@ -116,24 +124,19 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         contribute(given, call);
     }
 
-    /** Every contribution, and no other method, begins with PARTIES, PARTY and ROUND. */
     @Override
-    public boolean onRefusal(ByteReader in, String cause, Context context) {
-        long party;
-        long number;
-        try {
-            Arguments arguments = new Arguments("", in);
-            arguments.integer("PARTIES");
-            party = arguments.integer("PARTY");
-            number = arguments.integer("ROUND", 0, LAST_ROUND);
-        } catch (Refusal | MalformedException namesNoRound) {
+    public boolean onRefusal(ByteReader arguments, String cause, Context context) {
+        RefusedParty refused = RefusedParty.read(arguments);
+        return refused != null && failWithout(refused, cause, context);
+    }
+
+    private boolean failWithout(RefusedParty refused, String cause, Context context) {
+        OpenRound round = open.get(refused.round());
+        if (abortMessage != null || isOver(refused.round()) || (round != null && round.has(refused.party()))) {
             return false;
         }
-        OpenRound round = open.get(number);
-        if (abortMessage != null || isOver(number) || (round != null && round.has(party))) {
-            return false;
-        }
-        fail(number, "the call of party " + party + " was refused: " + cause, context);
+        String party = refused.party() < 0 ? "a party" : "party " + refused.party();
+        fail(refused.round(), "the call of " + party + " was refused: " + cause, context);
         return true;
     }
 

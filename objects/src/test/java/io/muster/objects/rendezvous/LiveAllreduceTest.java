@@ -117,6 +117,8 @@ class LiveAllreduceTest {
     void anInvalidFirstContributionFailsItsRoundForAll() {
         Map<String, Function<Integer, Reply>> mistakes = Map.of(
                 "PARTY must be from 0 to 2", round -> reduce(3, 3, round, 1),
+                "PARTY must be an integer", round -> allreduce.send("reduce", 3, "1", round, "sum", new long[1]),
+                "PARTIES must be an integer", round -> allreduce.send("reduce", 3.0, 1, round, "sum", new long[1]),
                 "OP must be", round -> allreduce.send("reduce", 3, 1, round, "mean", new long[1]),
                 "bool has no sum", round -> allreduce.send("contribute", 3, 1, round, "sum", new boolean[1]),
                 "only the root", round -> allreduce.send("broadcast", 3, 1, round, 0, "mine"));
@@ -131,6 +133,15 @@ class LiveAllreduceTest {
                 assertThat(reply.message()).contains(mistake.getKey());
             }
         }
+    }
+
+    @Test
+    void aRoundCanBeFailedOnlyForAPartyThatHasNotCounted() {
+        Reply waiting = reduce(3, 0, 0, 1);
+        assertThat(allreduce.call("fail", 0, 0, "too large")).isEqualTo(false);
+        assertThat(waiting.isWaiting()).isTrue();
+        assertThat(allreduce.call("fail", 1, 0, "too large")).isEqualTo(true);
+        assertThat(waiting.message()).contains("party 1 was refused: too large");
     }
 
     @Test

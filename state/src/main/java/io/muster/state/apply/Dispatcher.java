@@ -78,7 +78,7 @@ public final class Dispatcher {
             throw new Refusal(Status.BAD_ARGUMENT, needsIdentity(call));
         }
         StoredObject object = space == null ? null : find(space, key, call, method.type());
-        return object == null ? create(call, method) : object;
+        return object == null ? create(call, method.type()) : object;
     }
 
     /** Runs a committed call. Returns false, having done nothing, if there is no room for it. */
@@ -90,12 +90,12 @@ public final class Dispatcher {
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
             } else if (method.effect() == Effect.READS && !(method.type() instanceof StoredType)) {
-                host.read(found == null ? create(call, method) : found, method.name(), call);
+                host.read(found == null ? create(call, method.type()) : found, method.name(), call);
                 checkResult(space.clients.results);
             } else if (full && !method.alwaysHasRoom() && (found == null || method.effect() == Effect.GROWS)) {
                 return false;
             } else {
-                StoredObject object = found == null ? create(call, method) : found;
+                StoredObject object = found == null ? create(call, method.type()) : found;
                 host.account.reserveData(found == null ? NEW_OBJECT_BYTES + object.name.length : 0);
                 host.update(space, key, object, method.name(), call, replies);
                 if (found == null) {
@@ -115,13 +115,22 @@ public final class Dispatcher {
         return true;
     }
 
-    /** Tells the call's object, if others may be waiting there for this call, that it was refused for good. */
-    void reportRefusal(NamespaceState space, CallView call, long key, byte[] refusal, Replies replies) {
-        StoredObject object = space.objectOf(call, key);
-        if (object != null
-                && object.live instanceof LiveObject.Collective collective
-                && call.type().toString().equals(object.live.type().name())
-                && host.rules().failsRounds()) {
+    /**
+     * Tells the call's object, if others may wait there for this call, that it was refused for good. The others may be
+     * yet to come, so the object is made, unless the group is so full that they could not make it either.
+     */
+    void reportRefusal(NamespaceState space, CallView call, long key, boolean full, byte[] refusal, Replies replies) {
+        ObjectType type =
+                types.named(call.bytes(), call.type().offset(), call.type().length());
+        StoredObject found = space.objectOf(call, key);
+        if (type == null || !host.rules().failsRounds() || (found == null && full)) {
+            return;
+        }
+        StoredObject object = found == null ? create(call, type) : found;
+        if (object.live instanceof LiveObject.Collective collective && object.live.type() == type) {
+            if (found == null) {
+                space.objects.add(key, object);
+            }
             ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
             String cause = new String(refusal, 1, refusal.length - 1, UTF_8);
             host.change(space, key, object, replies, context -> collective.onRefusal(arguments, cause, context));
@@ -185,8 +194,8 @@ public final class Dispatcher {
         return object;
     }
 
-    private StoredObject create(CallView call, TypeTable.Method method) {
-        StoredObject object = new StoredObject(call.name().toArray(), host.create(method.type()));
+    private StoredObject create(CallView call, ObjectType type) {
+        StoredObject object = new StoredObject(call.name().toArray(), host.create(type));
         namespaces.snapshots.markNew(object);
         return object;
     }

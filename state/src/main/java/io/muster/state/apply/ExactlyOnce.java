@@ -84,7 +84,7 @@ final class ExactlyOnce {
                 }
                 return;
             }
-            dispatcher.reportRefusal(space, call, envelope.objectKey(), refusal, replies);
+            dispatcher.reportRefusal(space, call, envelope.objectKey(), full || space.overQuota, refusal, replies);
             host.complete(refusal);
         }
         finish(space, client == null ? clients.create(call) : client, envelope, replies);
@@ -187,8 +187,10 @@ final class ExactlyOnce {
             return AWAITS_ROOM;
         }
         String cause = space.overQuota ? "the namespace is over its quota" : "a node is short of memory or disk";
-        Status status = call.kind() == CallHeader.GENERATED ? Status.FULL : Status.NO_ROOM;
-        return status.result(cause + ", so '" + call.method() + "' may not add data");
+        String message = cause + ", so '" + call.method() + "' may not add data";
+        return call.kind() == CallHeader.GENERATED
+                ? Status.FULL.result(message)
+                : Status.NO_ROOM.result(message + " (a named client's results are kept until its next checkpoint)");
     }
 
     /** Records how the call ended, if it has a client, and answers it or leaves it waiting. */

@@ -150,6 +150,22 @@ class RoomTest {
     }
 
     @Test
+    void theVeryFirstPartyThatFindsNoRoomFailsTheRoundUnlessNoneCouldBeginIt() {
+        allow(new Room(PLENTY, MIB / 2, MIB / 2, false));
+        assertThat(group.call(generated(1, 1).call("allreduce", "a", "allgather", 2, 1, 0, new byte[MIB])))
+                .isEqualTo(Status.FULL);
+        assertThat(group.call(generated(1, 2).call("value", "v", "set", new byte[MIB])))
+                .isEqualTo(Status.FULL);
+        assertThat(group.restored().message(generated(2, 1).call("allreduce", "a", "allgather", 2, 0, 0, 1)))
+                .contains("party 1 was refused", "short of memory");
+
+        allow(new Room(PLENTY, 0, MIB / 2, false));
+        assertThat(group.call(generated(1, 3).call("allreduce", "b", "allgather", 2, 1, 0, 1)))
+                .isEqualTo(Status.FULL);
+        assertThat(group.state.view().objectCount()).isOne();
+    }
+
+    @Test
     void anAllreduceLetsGoOfOldTotalsBeforeTheyFillANode() {
         double[] vector = new double[MIB / Double.BYTES];
         for (int round = 0; round < 100; round++) {

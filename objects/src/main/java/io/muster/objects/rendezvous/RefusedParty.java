@@ -1,0 +1,65 @@
+package io.muster.objects.rendezvous;
+
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.protocol.Operation;
+import io.muster.protocol.Values;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whose contribution to an allreduce was refused, as far as its arguments tell.
+ *
+ * @param party negative unless it is a party's number
+ */
+public record RefusedParty(long party, long round) {
+    private static final Set<String> CONTRIBUTIONS = Set.of("reduce", "contribute", "allgather", "broadcast");
+
+    /** Null if the arguments name no round. Every contribution, and no other method, begins with PARTIES, PARTY and ROUND. */
+    static @Nullable RefusedParty read(ByteReader arguments) {
+        try {
+            readScalar(arguments);
+            long party = readScalar(arguments) instanceof Long number ? number : -1;
+            return readScalar(arguments) instanceof Long round && round >= 0 && round <= Rendezvous.LAST_ROUND
+                    ? new RefusedParty(party, round)
+                    : null;
+        } catch (MalformedException e) {
+            return null;
+        }
+    }
+
+    /** Text is stepped over, and a larger value ends the search, since decoding either could take much heap. */
+    private static @Nullable Object readScalar(ByteReader in) {
+        if (in.peek() > Values.TEXT) {
+            throw new MalformedException("expected a number");
+        } else if (in.peek() < Values.TEXT) {
+            return Values.read(in);
+        }
+        in.u8();
+        in.skip(in.count());
+        return null;
+    }
+
+    /**
+     * For a node that refuses a call before its group has seen it: the operation that tells the other parties, or null
+     * if the call is no contribution. The start of the call is enough.
+     */
+    public static @Nullable ByteWriter notice(CallView call, String cause) {
+        String type = call.type().toString();
+        if (!type.equals(LiveAllreduce.TYPE.name())
+                || !CONTRIBUTIONS.contains(call.method().toString())) {
+            return null;
+        }
+        RefusedParty refused = read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
+        if (refused == null) {
+            return null;
+        }
+        ByteWriter out = Operation.begin(new ByteWriter(), type, call.name().toString(), "fail");
+        for (Object argument : new Object[] {refused.party, refused.round, cause}) {
+            Values.write(out, argument);
+        }
+        return out;
+    }
+}
