@@ -28,7 +28,23 @@ Three things did not divide:
 - Snapshots stay with the replicas in `node.replica`. Each calls the other in many places, and an interface would only hide that.
 - The client's engine makes the exceptions that users import from `io.muster.client`. Moving them would break every program, so
   the check allows them and `Namespace`.
-- Most code for old formats is a branch inside the reader of the current one, so `compat` has only what stands alone.
+- Old snapshots differ by a tag or two inside the reader of the current ones, which stay there.
+
+## Old log entries
+
+The plan was a migration, run once, after which no other code would know of old entries. It cannot be done at startup. A node does
+not know which of its last entries are committed until it hears from a majority, and a follower that was behind gets old entries
+from its upgraded primary. Nor can old entries be rewritten as new ones, since whether a call was refused depends on the room
+that the calls before it took. Demanding a clean stop would not help, as the released versions write no snapshot when they stop.
+
+So they take the usual way, and what differs is gathered in `objects.compat`. `LogRules` names each difference, in place of two
+flags that were passed down to the arithmetic, and `OldSums` has the old rounding and the old amounts of room. Two methods stay
+in `Accumulator`, as moving them would make its layers public. `Format2Set` stays with the set whose insides it fills.
+
+## The state machine
+
+`StateMachine` had 507 lines and three jobs. It now routes each step, `ExactlyOnce` decides whether a call runs, and the twelve
+questions that a node only asks are a `StateView`, which the simulator's wrapper no longer passes on one by one.
 
 ## The manual
 
