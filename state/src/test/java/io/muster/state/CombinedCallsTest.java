@@ -2,7 +2,6 @@ package io.muster.state;
 
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
-import static io.muster.state.Caller.step;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.BuiltInTypes;
@@ -11,123 +10,30 @@ import io.muster.objects.core.Partial;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
-import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.HotObject;
-import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class CombinedCallsTest {
-    private static final String MAP = Replica.nameIn(true, "m");
+class CombinedCallsTest extends MergesAsOneStory {
     private static final Combiner COMBINER = BuiltInTypes.all().stream()
             .filter(type -> type.name().equals("map"))
             .findFirst()
             .orElseThrow()
             .combiner();
 
-    private final Replica group = new Replica();
-    private long lastTag = 1000;
-
     @Test
-    void everyMemberKeepsItsOwnRecord() {
-        List<Caller> callers = List.of(named("a", 1), named("a", 2), generated(1, 1), step("a", "x"), step("a", "y"));
-        assertThat(combine(named("a", 1), named("a", 2))).containsOnlyNulls().hasSize(2);
-        assertThat(combine(generated(1, 1))).containsOnlyNulls();
-        assertThat(combine(step("a", "x"), step("a", "y"))).containsOnlyNulls();
-
-        for (Replica copy : List.of(group.restored(), new Replica(group.state.splitOff(Slots.COUNT / 2)))) {
-            for (Caller caller : callers) {
-                assertThat(copy.call(merge(caller, 1))).isNull();
-                assertThat(copy.call(merge(caller, 5))).isEqualTo(Status.CONFLICT);
-            }
-            assertThat(totalOf(copy)).containsExactly(5);
-        }
-    }
-
-    @Test
-    void leavesTheStateThatItsMembersWould() {
-        Replica singly = new Replica();
-        for (Replica each : List.of(group, singly)) {
-            each.send(generated(1, 1).add("c"));
-            each.pass(10);
-        }
-        Caller[] callers = {
-            generated(1, 3).floor(2).stamp(7), generated(1, 2), generated(2, 9).floor(4)
-        };
-        combine(callers);
-        List.of(callers).forEach(caller -> singly.send(merge(caller, 1)));
-        assertThat(group.digest()).isEqualTo(singly.digest());
-    }
-
-    @Test
-    void everyMemberCountsTowardTheBusiestObjects() {
-        group.send(merge(named("first", 1), 1));
-        combine(named("a", 1), named("b", 1), named("c", 1));
-        assertThat(group.state.view().takeHottest()).containsExactly(new HotObject(0, "map", MAP, 3));
-    }
-
-    @Test
-    void aMemberThatHasRunOrMightHaveRefusesThem() {
-        group.send(merge(named("b", 5).floor(3), 1));
-        group.send(generated(1, 1).add("c"));
-        group.idle();
-        assertRefused(named("a", 1), named("b", 5));
-        assertRefused(named("a", 1), named("b", 2));
-        assertRefused(generated(2, 1).stamp(1L << 30), generated(1, 1));
-    }
-
-    @Test
-    void membersThatExcludeEachOtherRefuseThem() {
-        assertRefused(named("a", 1), named("b", 1), named("a", 1));
-        assertRefused(step("a", "x"), step("a", "x"));
-        assertRefused(generated(1, 1), generated(1, 2).floor(2));
-        assertRefused(generated(1, 2).floor(2), generated(1, 1));
-        assertRefused(generated(1, 5).floor(2), generated(2, 1), generated(1, 3), generated(1, 1));
-    }
-
-    @Test
-    void anOverflowRefusesThemAndThenFailsOnlyItsUserCall() {
-        group.send(merge(named("first", 1), Long.MAX_VALUE - 1));
-        assertRefused(named("a", 1), named("b", 1));
-        assertThat(group.call(merge(named("a", 1), 1))).isNull();
-        assertThat(group.call(merge(named("b", 1), 1))).isEqualTo(Status.OVERFLOW);
-    }
-
-    @Test
-    void whatWouldRefuseOneCallRefusesThem() {
-        assertRefused(generated(2, 1), generated(1, 1).stamp(1L << 40));
+    void membersMustBeOfOneKind() {
         assertRefused(named("a", 1), generated(1, 1));
-        assertRefused(named("a", 1), Caller.logged());
-        assertRefused(named("a", 1), named("b", 1).in(3));
-        group.range("seal", 3);
-        assertRefused(named("a", 1).in(3), named("b", 1).in(3));
-        group.full = true;
-        assertRefused(named("a", 1), named("b", 1));
-        group.full = false;
-        group.send(named("first", 1).add(MAP));
-        assertRefused(named("a", 1), named("b", 1));
     }
 
-    @Test
-    void soDoesASplitThatTookItsMap() {
-        group.state.splitOff(Slots.COUNT / 2);
-        assertRefused(named("a", 1), named("b", 1));
-    }
-
-    private void assertRefused(Caller... callers) {
-        long before = group.digest();
-        assertThat(apply(members(callers))).isNotEqualTo(GroupState.Combined.RAN);
-        assertThat(group.digest()).isEqualTo(before);
-    }
-
-    /** Each caller merges 1. */
-    private List<Object> combine(Caller... callers) {
+    @Override
+    List<Object> combine(Caller... callers) {
         List<Envelope> members = members(callers);
-        assertThat(apply(members)).isEqualTo(GroupState.Combined.RAN);
-        return members.stream().map(member -> group.answer(member.tag())).toList();
+        return apply(members) == GroupState.Combined.RAN
+                ? members.stream().map(member -> group.answer(member.tag())).toList()
+                : List.of();
     }
 
     private List<Envelope> members(Caller... callers) {
@@ -148,13 +54,5 @@ class CombinedCallsTest {
         ByteWriter out = new ByteWriter();
         total.writeTo(out);
         return group.state.applyCombined(members, new ByteReader(out.toArray()), group.full, group.inbox);
-    }
-
-    private static CallView merge(Caller caller, long value) {
-        return caller.call("map", MAP, "merge", "k", new long[] {value});
-    }
-
-    private static long[] totalOf(Replica replica) {
-        return (long[]) replica.call(Caller.reader().call("map", MAP, "get", "k"));
     }
 }
