@@ -2,14 +2,14 @@ package io.muster.bench.record;
 
 import static java.util.Objects.requireNonNull;
 
-import io.muster.faults.record.Exchange;
-import io.muster.faults.record.Shape;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.model.Shape;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -8,7 +8,7 @@ import io.muster.bench.record.Tape.Method;
 import io.muster.bench.record.Timebase.Sighting;
 import io.muster.faults.check.Finding;
 import io.muster.faults.check.Rule;
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,9 @@ package io.muster.faults.check;
 
 import static java.util.Comparator.comparingLong;
 
-import io.muster.faults.record.Exchange;
-import io.muster.faults.record.Shape;
+import io.muster.simulation.check.Attempts;
+import io.muster.simulation.check.Exchange;
+import io.muster.simulation.model.Shape;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,7 @@ public final class Cut {
         long latest = Math.min(to, firstLacked.map(Exchange::answered).orElse(to));
         return earliest <= latest
                 ? Optional.empty()
-                : Optional.of("a copy made from %.6f s to %.6f s holds %s and lacks %s"
-                        .formatted(from / 1e9, to / 1e9, lastHeld, firstLacked));
+                : Optional.of(
+                        "a copy made from %,d to %,d holds %s and lacks %s".formatted(from, to, lastHeld, firstLacked));
     }
 }

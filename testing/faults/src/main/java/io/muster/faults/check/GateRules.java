@@ -3,7 +3,8 @@ package io.muster.faults.check;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Attempts;
+import io.muster.simulation.check.Exchange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

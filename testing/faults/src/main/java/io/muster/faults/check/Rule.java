@@ -1,14 +1,12 @@
 package io.muster.faults.check;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.muster.faults.record.Exchange;
-import io.muster.faults.record.Shape;
-import io.muster.simulation.check.Attempt;
+import io.muster.simulation.check.Attempts;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
-import java.util.IdentityHashMap;
+import io.muster.simulation.model.Shape;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,14 +86,8 @@ public enum Rule {
     }
 
     private static Optional<String> findInexplicable(List<Exchange> object) {
-        History history = new History();
-        var attempts = new IdentityHashMap<Exchange, Attempt>();
-        Timeline.replay(
-                object,
-                call -> attempts.put(call, history.sent(call.caller(), 0, call.identity(), call.request())),
-                call -> history.answered(requireNonNull(attempts.get(call)), call.result()));
         try {
-            history.check();
+            History.of(object).check();
             return Optional.empty();
         } catch (Violation violation) {
             return Optional.of(String.valueOf(violation.getMessage()));

@@ -3,7 +3,8 @@ package io.muster.faults.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Attempts;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.Vector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;

@@ -2,7 +2,8 @@ package io.muster.faults.check;
 
 import static java.util.Comparator.comparingLong;
 
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Attempts;
+import io.muster.simulation.check.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

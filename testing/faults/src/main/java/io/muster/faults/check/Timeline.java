@@ -2,7 +2,7 @@ package io.muster.faults.check;
 
 import static java.util.Comparator.comparingLong;
 
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Exchange;
 import java.util.List;
 import java.util.function.Consumer;
 

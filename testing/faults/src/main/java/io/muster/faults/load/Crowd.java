@@ -1,9 +1,9 @@
 package io.muster.faults.load;
 
-import io.muster.faults.record.Exchange;
 import io.muster.faults.record.RecordingCaller;
-import io.muster.faults.record.Shape;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

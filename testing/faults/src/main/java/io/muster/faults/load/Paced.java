@@ -1,9 +1,9 @@
 package io.muster.faults.load;
 
 import io.muster.faults.record.RecordingCaller;
-import io.muster.faults.record.Shape;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Shape;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;

@@ -3,12 +3,12 @@ package io.muster.faults.load;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import io.muster.faults.record.Exchange;
 import io.muster.faults.record.Recorder;
 import io.muster.faults.record.RecordingCaller;
-import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.Shape;
 import io.muster.simulation.model.Vector;
 import java.util.List;
 import java.util.Map;

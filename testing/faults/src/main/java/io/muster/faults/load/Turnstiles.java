@@ -3,8 +3,8 @@ package io.muster.faults.load;
 import static java.util.Objects.requireNonNull;
 
 import io.muster.faults.record.Recorder;
-import io.muster.faults.record.Shape;
 import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Shape;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

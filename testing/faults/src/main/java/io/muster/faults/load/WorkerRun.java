@@ -1,13 +1,13 @@
 package io.muster.faults.load;
 
 import io.muster.client.MusterException;
-import io.muster.faults.record.Exchange;
 import io.muster.faults.record.Recorder;
 import io.muster.faults.record.RecordingCaller;
-import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.model.Shape;
 import io.muster.simulation.model.Vector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

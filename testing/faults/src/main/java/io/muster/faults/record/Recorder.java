@@ -1,6 +1,7 @@
 package io.muster.faults.record;
 
 import io.muster.client.Muster;
+import io.muster.simulation.check.Exchange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

@@ -1,6 +1,7 @@
 package io.muster.faults.record;
 
 import io.muster.client.Muster;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;

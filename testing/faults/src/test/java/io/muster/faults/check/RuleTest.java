@@ -10,11 +10,11 @@ import static io.muster.faults.check.Rule.SAME_RESULT;
 import static io.muster.faults.check.Rule.SAME_ROUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.faults.record.Exchange;
-import io.muster.faults.record.Shape;
 import io.muster.protocol.Status;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.model.Shape;
 import io.muster.simulation.model.Vector;
 import java.util.ArrayList;
 import java.util.List;

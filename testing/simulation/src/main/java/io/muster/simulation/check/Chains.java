@@ -15,7 +15,7 @@ final class Chains {
     private final Map<Object, Link> links = new HashMap<>();
 
     private static final class Link {
-        long began = ObservedCall.NEVER;
+        long began = Exchange.NEVER;
 
         /** The calls that may begin, side by side, once this one and those beside it have succeeded. */
         List<Link> next = List.of();
@@ -43,26 +43,24 @@ final class Chains {
 
     /** Null stands for a call that had no effect. One that is in no chain is returned as it is. */
     @Nullable
-    ObservedCall narrow(Object identity, @Nullable ObservedCall call) {
+    Exchange narrow(Object identity, @Nullable Exchange call) {
         Link link = links.get(identity);
         if (link == null) {
             return call;
         }
-        long nextBegan = link.next.stream().mapToLong(next -> next.began).min().orElse(ObservedCall.NEVER);
+        long nextBegan = link.next.stream().mapToLong(next -> next.began).min().orElse(Exchange.NEVER);
         if (nextBegan < link.began) {
             throw new Violation("the next call of its chain began before " + identity + ": " + call);
         }
-        if (nextBegan != ObservedCall.NEVER
-                && (call == null || (call.result() != null && !call.result().isOk()))) {
+        if (nextBegan != Exchange.NEVER && (call == null || !(call.isOk() || call.isUnknown()))) {
             throw new Violation("a chain went on after " + identity + " had failed: " + call);
         }
-        if (call == null || (link.began == ObservedCall.NEVER && call.result() == null)) {
+        if (call == null || (link.began == Exchange.NEVER && call.isUnknown())) {
             return null;
         }
         if (link.began > call.answered()) {
             throw new Violation(identity + " was answered before a call with that number began: " + call);
         }
-        return new ObservedCall(call.caller(), call.request(), link.began, call.answered(), call.result())
-                .endingBy(nextBegan);
+        return call.during(link.began, call.answered()).endingBy(nextBegan);
     }
 }

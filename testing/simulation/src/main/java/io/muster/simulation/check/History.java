@@ -1,13 +1,12 @@
 package io.muster.simulation.check;
 
-import static java.util.Comparator.comparingLong;
-
 import io.muster.protocol.Status;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.Model;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,36 +23,54 @@ public final class History {
     public final GiveBacks giveBacks = new GiveBacks(this);
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
+
+    /** For each attempt that is under way, all the attempts at its call. */
+    private final IdentityHashMap<Exchange, List<Exchange>> unanswered = new IdentityHashMap<>();
+
     private long clock;
-    private long roomRanShortAt = ObservedCall.NEVER;
+    private long roomRanShortAt = Exchange.NEVER;
 
     private static final class Namespace {
         /** By identity. */
-        final Map<Object, List<Attempt>> calls = new LinkedHashMap<>();
+        final Map<Object, List<Exchange>> calls = new LinkedHashMap<>();
 
         final Chains chains = new Chains();
 
-        long dropAsked = ObservedCall.NEVER;
-        long dropConfirmed = ObservedCall.NEVER;
+        long dropAsked = Exchange.NEVER;
+        long dropConfirmed = Exchange.NEVER;
+    }
+
+    /** The history of a record from a real cluster. At a tie a sending comes before an answer, which assumes the least. */
+    public static History of(List<Exchange> record) {
+        History history = new History();
+        for (Exchange exchange : record) {
+            history.attemptsAt(0, exchange).add(exchange.during(exchange.sent(), exchange.answered() + 1));
+        }
+        return history;
     }
 
     /** The identity is a named client's name and number or step, or null for a call that nobody can make again. */
-    public Attempt sent(String caller, long namespace, @Nullable String identity, ModelRequest request) {
-        Attempt attempt = new Attempt(caller, request, ++clock);
-        namespace(namespace)
-                .calls
-                .computeIfAbsent(identity != null ? identity : attempt.sent, _ -> new ArrayList<>())
-                .add(attempt);
+    public Exchange sent(String caller, long namespace, @Nullable String identity, ModelRequest request) {
+        Exchange attempt = Exchange.unanswered(caller, identity, request, ++clock);
+        List<Exchange> attempts = attemptsAt(namespace, attempt);
+        attempts.add(attempt);
+        unanswered.put(attempt, attempts);
         return attempt;
     }
 
     /** An attempt that is never answered has an unknown outcome. */
-    public void answered(Attempt attempt, ModelResult result) {
-        if (attempt.result != null) {
+    public void answered(Exchange attempt, ModelResult result) {
+        List<Exchange> attempts = unanswered.remove(attempt);
+        if (attempts == null) {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
-        attempt.result = result;
-        attempt.answered = ++clock;
+        attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(++clock, result));
+    }
+
+    private List<Exchange> attemptsAt(long namespace, Exchange attempt) {
+        Map<Object, List<Exchange>> calls = namespace(namespace).calls;
+        Object identity = attempt.identity();
+        return calls.computeIfAbsent(identity != null ? identity : calls.size(), _ -> new ArrayList<>());
     }
 
     /** The calls with these identities are a chain, in stages that each run side by side. Their order is checked if their
@@ -94,16 +111,19 @@ public final class History {
 
     private void check(Namespace namespace) {
         long end = latestEnd(namespace);
-        Map<String, List<ObservedCall>> byObject = new TreeMap<>();
+        Map<String, List<Exchange>> byObject = new TreeMap<>();
         for (var attempts : namespace.calls.entrySet()) {
-            ObservedCall call = namespace.chains.narrow(attempts.getKey(), asOneCall(attempts.getValue()));
+            Attempts.findDisagreement(attempts.getValue()).ifPresent(breach -> {
+                throw new Violation(breach);
+            });
+            Exchange call = namespace.chains.narrow(attempts.getKey(), Attempts.asOneCall(attempts.getValue()));
             if (call != null && call.sent() < end) {
                 byObject.computeIfAbsent(call.request().name(), _ -> new ArrayList<>())
                         .add(call.endingBy(end));
-            } else if (call != null && call.result() != null) {
+            } else if (call != null && !call.isUnknown()) {
                 throw new Violation("ran although its namespace was gone by " + end + ": " + call);
             }
-            for (ObservedCall effect : effectsOfShortage(attempts.getValue(), call)) {
+            for (Exchange effect : effectsOfShortage(attempts.getValue(), call)) {
                 byObject.computeIfAbsent(effect.request().name(), _ -> new ArrayList<>())
                         .add(effect);
             }
@@ -117,67 +137,37 @@ public final class History {
      * A contribution may have been refused, which fails its round, unless the object itself answered it. And the round
      * that it ended may have pushed out an older one.
      */
-    private List<ObservedCall> effectsOfShortage(List<Attempt> attempts, @Nullable ObservedCall call) {
-        Attempt first = attempts.getFirst();
-        if (roomRanShortAt == ObservedCall.NEVER
-                || !first.request.isContribution()
+    private List<Exchange> effectsOfShortage(List<Exchange> attempts, @Nullable Exchange call) {
+        Exchange first = attempts.getFirst();
+        if (roomRanShortAt == Exchange.NEVER
+                || !first.request().isContribution()
                 || attempts.stream().allMatch(attempt -> attempt.ended(Status.NOT_SENT))) {
             return List.of();
         }
         List<ModelRequest> effects = new ArrayList<>();
-        effects.add(ModelRequest.of(first.request.type(), first.request.name(), "forget"));
-        if (attempts.getLast().ended(Status.FULL) || (call != null && call.result() == null)) {
-            effects.add(first.request.noticeOfRefusal());
+        effects.add(ModelRequest.of(first.request().type(), first.request().name(), "forget"));
+        if (attempts.getLast().ended(Status.FULL) || (call != null && call.isUnknown())) {
+            effects.add(first.request().noticeOfRefusal());
         }
-        long from = Math.max(first.sent, roomRanShortAt);
+        long from = Math.max(first.sent(), roomRanShortAt);
         return effects.stream()
-                .map(effect -> new ObservedCall(first.caller, effect, from, ObservedCall.NEVER, null))
+                .map(effect -> Exchange.unanswered(first.caller(), null, effect, from))
                 .toList();
     }
 
     /** The last instant at which the namespace can have ended. If any instant explains the history, this one does. */
     private static long latestEnd(Namespace namespace) {
         long end = namespace.dropConfirmed;
-        for (List<Attempt> attempts : namespace.calls.values()) {
-            for (Attempt attempt : attempts) {
-                if (attempt.result != null && attempt.result.saysNamespaceIsGone()) {
-                    if (attempt.answered < namespace.dropAsked) {
+        for (List<Exchange> attempts : namespace.calls.values()) {
+            for (Exchange attempt : attempts) {
+                if (attempt.result().saysNamespaceIsGone()) {
+                    if (attempt.answered() < namespace.dropAsked) {
                         throw new Violation("nobody had dropped the namespace: " + attempt);
                     }
-                    end = Math.min(end, attempt.answered);
+                    end = Math.min(end, attempt.answered());
                 }
             }
         }
         return end;
-    }
-
-    /** Null if every attempt was turned away, so that the call must have had no effect. */
-    private static @Nullable ObservedCall asOneCall(List<Attempt> all) {
-        List<Attempt> attempts =
-                all.stream().filter(attempt -> !attempt.wasTurnedAway()).toList();
-        if (attempts.isEmpty()) {
-            return null;
-        }
-        Attempt first = attempts.getFirst();
-        List<Attempt> answered = attempts.stream()
-                .filter(attempts.size() == 1 ? Attempt::isAnswered : Attempt::isFinal)
-                .sorted(comparingLong(attempt -> attempt.answered))
-                .toList();
-        if (answered.isEmpty()) {
-            return new ObservedCall(first.caller, first.request, first.sent, ObservedCall.NEVER, null);
-        }
-        Attempt original = answered.getFirst();
-        for (Attempt repeat : answered) {
-            if (repeat.result != null && !repeat.result.equals(original.result)) {
-                throw new Violation("one call had two results:\n  " + original + "\n  " + repeat);
-            }
-        }
-        // A call that withdrew may have done so under the limit of any attempt.
-        ModelRequest request = attempts.stream()
-                .map(attempt -> attempt.request)
-                .filter(ModelRequest::hasWaitLimit)
-                .findFirst()
-                .orElse(first.request);
-        return new ObservedCall(first.caller, request, first.sent, original.answered, original.result);
     }
 }

@@ -42,7 +42,7 @@ final class Linearizability {
     private static final int[] DETOUR_LIMITS = {2, 4, Integer.MAX_VALUE};
 
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
-    private final List<ObservedCall> calls;
+    private final List<Exchange> calls;
 
     /** For each answered call, those from it on that were sent before its answer, the reads first. */
     private final List<int[]> overlapping = new ArrayList<>();
@@ -59,24 +59,22 @@ final class Linearizability {
     /** Steps of calls of unknown outcome that answer no other call, and where they lead. */
     private record Detour(List<Integer> steps, Position end) {}
 
-    private Linearizability(List<ObservedCall> history) {
+    private Linearizability(List<Exchange> history) {
         calls = history.stream()
-                .<ObservedCall>mapMulti((call, kept) -> {
-                    ModelRequest request =
-                            call.result() == null ? call.request().lastingEffect() : call.request();
+                .<Exchange>mapMulti((call, kept) -> {
+                    ModelRequest request = call.isUnknown() ? call.request().lastingEffect() : call.request();
                     if (request != null) {
-                        kept.accept(
-                                new ObservedCall(call.caller(), request, call.sent(), call.answered(), call.result()));
+                        kept.accept(call.asking(request));
                     }
                 })
-                .sorted(comparingLong(ObservedCall::answered))
+                .sorted(comparingLong(Exchange::answered))
                 .toList();
         Queue<Integer> unsent =
                 new PriorityQueue<>(comparingLong(call -> calls.get(call).sent()));
         IntStream.range(0, calls.size()).forEach(unsent::add);
         Set<Integer> open =
                 new TreeSet<>(comparingInt(call -> calls.get(call).request().isRead() ? call - calls.size() : call));
-        for (int i = 0; i < calls.size() && calls.get(i).result() != null; i++) {
+        for (int i = 0; i < calls.size() && !calls.get(i).isUnknown(); i++) {
             long answered = calls.get(i).answered();
             while (!unsent.isEmpty() && calls.get(unsent.element()).sent() < answered) {
                 open.add(unsent.remove());
@@ -98,7 +96,7 @@ final class Linearizability {
     }
 
     /** Throws a {@link Violation} that shows the calls around the first answer that no order explains. */
-    static void check(Model initial, List<ObservedCall> history) {
+    static void check(Model initial, List<Exchange> history) {
         new Linearizability(history).decide(new Position(initial, new BitSet(), new BitSet()));
     }
 
@@ -163,7 +161,7 @@ final class Linearizability {
             if (next == null) {
                 return;
             }
-            if (calls.get(call).result() == null && answered(next).equals(answered(detour.end))) {
+            if (calls.get(call).isUnknown() && answered(next).equals(answered(detour.end))) {
                 if (detour.steps.size() == detourLimit) {
                     isExhaustive = false;
                 } else if (fork.detourEnds.add(next)) {
@@ -246,7 +244,7 @@ final class Linearizability {
 
     /** The position after the call's next step, or null if it has none or the step contradicts an answer. */
     private @Nullable Position step(Position from, int index) {
-        ObservedCall call = calls.get(index);
+        Exchange call = calls.get(index);
         boolean waiting = from.begun.get(index);
         if (from.ended.get(index) || (waiting && !call.request().hasWaitLimit())) {
             return null;
@@ -263,7 +261,7 @@ final class Linearizability {
         } else {
             state = from.state.apply(index, call.request(), answers);
         }
-        if (!answers.agree || (call.result() == null && state.equals(from.state))) {
+        if (!answers.agree || (call.isUnknown() && state.equals(from.state))) {
             return null;
         }
         BitSet begun = (BitSet) from.begun.clone();
@@ -282,8 +280,8 @@ final class Linearizability {
 
         @Override
         public void expect(int call, Predicate<ModelResult> acceptable) {
-            ModelResult observed = calls.get(call).result();
-            agree &= observed == null || acceptable.test(observed);
+            Exchange observed = calls.get(call);
+            agree &= observed.isUnknown() || acceptable.test(observed.result());
             ended.set(call);
         }
     }

@@ -9,7 +9,7 @@ import io.muster.client.engine.Environment;
 import io.muster.client.engine.Link;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Status;
-import io.muster.simulation.check.Attempt;
+import io.muster.simulation.check.Exchange;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.Nanos;
@@ -87,7 +87,7 @@ public final class SimulatedClient {
      */
     public Answer call(ModelRequest request, Muster view, @Nullable String identity) {
         world.note(process, request);
-        Attempt attempt = cluster.history().sent(process.toString(), namespace, identity, request);
+        Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
         follow(submit(request, view, identity != null), request.isNamedArrival())
                 .then(result -> {
@@ -114,7 +114,7 @@ public final class SimulatedClient {
         world.count(process, "chain sent");
         world.note(process, requests);
         History history = cluster.history();
-        List<Attempt> attempts = IntStream.range(0, requests.size())
+        List<Exchange> attempts = IntStream.range(0, requests.size())
                 .mapToObj(i -> history.sent(process.toString(), namespace, identities.get(i), requests.get(i)))
                 .toList();
         Muster limited = requests.stream()

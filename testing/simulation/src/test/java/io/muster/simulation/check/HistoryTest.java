@@ -24,9 +24,9 @@ class HistoryTest {
 
     @Test
     void overlappingCallsTakeEitherOrderButNeverTheSameValue() {
-        Attempt first = send(ADD);
-        Attempt second = send(ADD);
-        Attempt third = send(ADD);
+        Exchange first = send(ADD);
+        Exchange second = send(ADD);
+        Exchange third = send(ADD);
         answer(first, 2);
         answer(second, 1);
         isBrokenBy(() -> answer(third, 2), "not linearizable");
@@ -34,7 +34,7 @@ class HistoryTest {
 
     @Test
     void aReadMustSeeWhatWasAnsweredBeforeIt() {
-        Attempt early = send(GET);
+        Exchange early = send(GET);
         call(ADD, 1);
         answer(early, 0);
         isBrokenBy(() -> call(GET, 0), "not linearizable");
@@ -66,7 +66,7 @@ class HistoryTest {
     @Test
     void anUnknownCallCannotStandInForAnEqualOneBeforeItIsSent() {
         send(ADD);
-        Attempt read = send(GET);
+        Exchange read = send(GET);
         isBrokenBy(
                 () -> {
                     answer(read, 2);
@@ -88,7 +88,7 @@ class HistoryTest {
     void manyUnknownTakesDoNotHideAnOrder() {
         ModelRequest take = ModelRequest.of("queue", "jobs", "take");
         IntStream.range(0, 30).forEach(limit -> send(take.withWaitLimit(limit)));
-        Attempt early = send(ModelRequest.of("queue", "jobs", "put", 1));
+        Exchange early = send(ModelRequest.of("queue", "jobs", "put", 1));
         answer(send(ModelRequest.of("queue", "jobs", "put", 2)), 1);
         answer(early, 1);
         call(take, 1);
@@ -110,7 +110,7 @@ class HistoryTest {
             call(contribution(0, round, 1), null);
             call(contribution(1, round, 2), null);
         }
-        Attempt oldest = send(total(0));
+        Exchange oldest = send(total(0));
         isBrokenBy(() -> fail(oldest, Status.FAILED), "not linearizable");
         history.roomRanShort();
         assertThatThrownBy(history::check).as("the shortage came too late").isInstanceOf(Violation.class);
@@ -170,7 +170,7 @@ class HistoryTest {
 
     @Test
     void aBarrierMustNotOpenBeforeTheLastPartyIsSent() {
-        Attempt ada = send(AWAIT);
+        Exchange ada = send(AWAIT);
         call(AWAIT, 0);
         answer(ada, 0);
         isBrokenBy(
@@ -183,7 +183,7 @@ class HistoryTest {
 
     @Test
     void partiesReleasedTogetherSeeOneRound() {
-        Attempt ada = send(AWAIT);
+        Exchange ada = send(AWAIT);
         call(AWAIT, 0);
         isBrokenBy(() -> answer(ada, 1), "not linearizable");
     }
@@ -204,7 +204,7 @@ class HistoryTest {
     @Test
     void aLatchOpensOnlyAtZero() {
         call(ModelRequest.of("latch", "done", "init", 2), true);
-        Attempt waiter = send(ModelRequest.of("latch", "done", "await"));
+        Exchange waiter = send(ModelRequest.of("latch", "done", "await"));
         call(ModelRequest.of("latch", "done", "count-down", "ada"), 1);
         call(ModelRequest.of("latch", "done", "count-down", "ada"), 1);
         isBrokenBy(() -> answer(waiter, null), "not linearizable");
@@ -212,8 +212,8 @@ class HistoryTest {
 
     @Test
     void aDeletedValueDoesNotReleaseItsWaiters() {
-        Attempt first = send(ModelRequest.of("value", "model", "await"));
-        Attempt second = send(ModelRequest.of("value", "model", "await"));
+        Exchange first = send(ModelRequest.of("value", "model", "await"));
+        Exchange second = send(ModelRequest.of("value", "model", "await"));
         call(ModelRequest.of("value", "model", "delete"), true);
         fail(first, Status.DELETED);
         isBrokenBy(() -> answer(second, 5), "not linearizable");
@@ -221,8 +221,8 @@ class HistoryTest {
 
     @Test
     void aQueueHandsOutEachItemOnce() {
-        Attempt first = send(ModelRequest.of("queue", "work", "take"));
-        Attempt second = send(ModelRequest.of("queue", "work", "take"));
+        Exchange first = send(ModelRequest.of("queue", "work", "take"));
+        Exchange second = send(ModelRequest.of("queue", "work", "take"));
         send(ModelRequest.of("queue", "work", "put", 5));
         answer(first, 5);
         isBrokenBy(() -> answer(second, 5), "not linearizable");
@@ -231,7 +231,7 @@ class HistoryTest {
     @Test
     void aNamespaceEndsAtOneInstantForAllItsObjects() {
         history.dropAsked(RUN);
-        Attempt overlapping = send(ADD);
+        Exchange overlapping = send(ADD);
         fail(send(ModelRequest.of("counter", "other", "get")), Status.NO_NAMESPACE);
         answer(overlapping, 1);
         isBrokenBy(() -> call(GET, 1), "namespace was gone");
@@ -252,8 +252,8 @@ class HistoryTest {
     @Test
     void aChainsCallMustNotBeginBeforeTheOneBeforeItHasBeenReleased() {
         history.chained(RUN, List.of(List.of("wait"), List.of("add")));
-        Attempt wait = history.sent("ada", RUN, "wait", AWAIT);
-        Attempt add = history.sent("ada", RUN, "add", ADD);
+        Exchange wait = history.sent("ada", RUN, "wait", AWAIT);
+        Exchange add = history.sent("ada", RUN, "add", ADD);
         history.began(RUN, "wait");
         history.began(RUN, "add");
         call(AWAIT, 0);
@@ -272,7 +272,7 @@ class HistoryTest {
     @Test
     void aChainMustNotGoOnAfterAFailure() {
         history.chained(RUN, List.of(List.of("wait"), List.of("get")));
-        Attempt wait = history.sent("ada", RUN, "wait", AWAIT.withWaitLimit(5));
+        Exchange wait = history.sent("ada", RUN, "wait", AWAIT.withWaitLimit(5));
         history.began(RUN, "wait");
         fail(wait, Status.WAIT_LIMIT);
         isBrokenBy(() -> history.began(RUN, "get"), "went on after");
@@ -292,7 +292,7 @@ class HistoryTest {
         return ModelRequest.of("allreduce", "sums", "total", round);
     }
 
-    private Attempt send(ModelRequest request) {
+    private Exchange send(ModelRequest request) {
         return history.sent("someone", RUN, null, request);
     }
 
@@ -300,11 +300,11 @@ class HistoryTest {
         answer(send(request), value);
     }
 
-    private void answer(Attempt attempt, Object value) {
+    private void answer(Exchange attempt, Object value) {
         history.answered(attempt, ModelResult.ok(value));
     }
 
-    private void fail(Attempt attempt, Status status) {
+    private void fail(Exchange attempt, Status status) {
         history.answered(attempt, ModelResult.error(status));
     }
 }

@@ -3,7 +3,7 @@ package io.muster.tools.faults;
 import static io.muster.tools.faults.Trial.OPERATIONS;
 
 import io.muster.faults.load.Paced;
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Exchange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.muster.tools.faults;
 
 import io.muster.faults.check.Finding;
-import io.muster.faults.record.Exchange;
+import io.muster.simulation.check.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
-package io.muster.faults.record;
+package io.muster.simulation.model;
 
-import io.muster.simulation.model.ModelRequest;
-import io.muster.simulation.model.Vector;
 import java.util.stream.Stream;
 
 /**
