@@ -1,6 +1,7 @@
 package io.muster.faults.load;
 
 import io.muster.faults.record.Recorder;
+import io.muster.simulation.workload.TrainingPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,50 +14,51 @@ import java.util.stream.Stream;
 /** The main job: named workers that go through rounds of claim, merge, barrier and read. */
 public final class TrainingLoad implements Load {
     private static final Duration FINISHING_LIMIT = Recorder.DEADLINE.multipliedBy(2);
+    private static final int ROUNDS_PER_CHECKPOINT = 7;
+    private static final double OPTIONAL_SHARE = 0.25;
 
     private final Recorder recorder;
-    private final Style style;
+    private final TrainingPlan plan;
     private final List<CompletableFuture<Void>> completed;
     private final List<WorkerRun> latestRuns = new ArrayList<>();
     private int highestRound;
     private int lastRound = Integer.MAX_VALUE;
 
-    /** Runs of different styles share no workers or objects. */
-    enum Style {
-        ONE_BY_ONE("", 64),
-        CHAINED("chained-", 64),
-        LARGE("large-", Stampede.LENGTH);
-
-        final String prefix;
-        final int histogramLength;
-
-        Style(String prefix, int histogramLength) {
-            this.prefix = prefix;
-            this.histogramLength = histogramLength;
-        }
-    }
-
     public TrainingLoad(Recorder recorder, int workers) {
-        this(recorder, workers, Style.ONE_BY_ONE);
+        this(recorder, plan("", workers, /* chained= */ false, /* large= */ false));
     }
 
-    private TrainingLoad(Recorder recorder, int workers, Style style) {
+    private TrainingLoad(Recorder recorder, TrainingPlan plan) {
         this.recorder = recorder;
-        this.style = style;
-        completed = Stream.generate(CompletableFuture<Void>::new).limit(workers).toList();
-        for (int worker = 0; worker < workers; worker++) {
+        this.plan = plan;
+        completed = Stream.generate(CompletableFuture<Void>::new)
+                .limit(plan.workers())
+                .toList();
+        for (int worker = 0; worker < plan.workers(); worker++) {
             latestRuns.add(new WorkerRun(this, recorder, worker));
         }
     }
 
     /** A run with objects of its own, whose workers make the calls after each claim as a chain. */
     public static TrainingLoad chained(Recorder recorder, int workers) {
-        return new TrainingLoad(recorder, workers, Style.CHAINED);
+        return new TrainingLoad(recorder, plan("chained-", workers, /* chained= */ true, /* large= */ false));
     }
 
     /** A chained run whose histograms can be combined, and whose workers also make chains that must break. */
     public static TrainingLoad large(Recorder recorder, int workers) {
-        return new TrainingLoad(recorder, workers, Style.LARGE);
+        return new TrainingLoad(recorder, plan("large-", workers, /* chained= */ true, /* large= */ true));
+    }
+
+    private static TrainingPlan plan(String prefix, int workers, boolean chained, boolean large) {
+        return new TrainingPlan(
+                prefix,
+                workers,
+                large ? Stampede.LENGTH : 64,
+                /* mergesTwice= */ large,
+                TrainingPlan.Meeting.BOTH_BARRIERS_IN_TURN,
+                ROUNDS_PER_CHECKPOINT,
+                chained ? 1 : 0,
+                OPTIONAL_SHARE);
     }
 
     public int workers() {
@@ -85,13 +87,12 @@ public final class TrainingLoad implements Load {
         }
     }
 
-    Style style() {
-        return style;
+    TrainingPlan plan() {
+        return plan;
     }
 
-    /** What a worker or an object is called in this run. */
-    String nameOf(String thing) {
-        return style.prefix + thing;
+    boolean breaksChains() {
+        return plan.mergesTwice();
     }
 
     synchronized boolean mayBegin(int round) {
