@@ -1,6 +1,7 @@
 package io.muster.bench;
 
 import io.muster.bench.check.Findings;
+import io.muster.bench.measure.MeasuredTime;
 import io.muster.bench.measure.Report;
 import io.muster.bench.measure.Summary;
 import io.muster.bench.methods.Methods;
@@ -10,6 +11,8 @@ import io.muster.bench.store.Site;
 import io.muster.bench.workload.BenchRun;
 import io.muster.bench.workload.BenchWorkload;
 import io.muster.client.Muster;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +45,9 @@ public final class Bench {
             }
             run.fleet().meet();
             workloads.forEach(BenchWorkload::start);
+            if (options.untilEof()) {
+                Thread.ofPlatform().daemon().start(() -> endWithInput(run.window()));
+            }
             run.window().run(options.warmup(), options.seconds());
             for (BenchWorkload workload : workloads) {
                 workload.finish();
@@ -55,6 +61,15 @@ public final class Bench {
             addFindings(run.findings(), own);
             return report(run, workloads, run.fleet().combine(own));
         }
+    }
+
+    private static void endWithInput(MeasuredTime window) {
+        try {
+            System.in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // Input that cannot be read has ended too.
+        }
+        window.abandon();
     }
 
     private static Report report(BenchRun run, List<BenchWorkload> workloads, Summary fleet) {

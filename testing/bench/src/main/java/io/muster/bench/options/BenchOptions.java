@@ -113,6 +113,9 @@ public final class BenchOptions {
             description = "How long to measure (default: 10; 0.1 for each row of methods).")
     private @Nullable Double seconds;
 
+    @Option(names = "--until-eof", description = "Stops measuring as soon as standard input ends.")
+    private boolean untilEof;
+
     @Option(names = "--warmup", paramLabel = "S", description = "How long to run before measuring (default: 8).")
     private double warmup = 8;
 
@@ -179,6 +182,7 @@ public final class BenchOptions {
         require(
                 deadlineSeconds() >= 0.001 && deadlineSeconds() <= MAX_SECONDS,
                 "--deadline must be from 0.001 to a week of seconds");
+        require(!untilEof || kind != Kind.METHODS, "--until-eof does not apply to methods");
         requireRange("--parked", parked, 0, MAX_WORKERS);
         requireRange("--bulk", bulk, 0, 1000);
         requireOnlyFor("--rate", rate != null, Kind.MIX, Kind.HOT, Kind.SPREAD, Kind.CHURN);
@@ -259,7 +263,11 @@ public final class BenchOptions {
     }
 
     public double seconds() {
-        return seconds != null ? seconds : kind == Kind.METHODS ? 0.1 : 10;
+        return seconds != null ? seconds : untilEof ? MAX_SECONDS : kind == Kind.METHODS ? 0.1 : 10;
+    }
+
+    public boolean untilEof() {
+        return untilEof;
     }
 
     public double warmup() {

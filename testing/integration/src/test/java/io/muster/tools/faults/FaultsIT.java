@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.cli.local.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,18 @@ class FaultsIT {
             assertThat(report.passed()).as(report.toText()).isTrue();
             assertThat(report.calls()).isPositive();
         });
+    }
+
+    @Test
+    void aSoaksLoadOutlastsRefillsThatTakeLongerThanTheirPeriods() throws Exception {
+        Soak soak = new Soak(2, Duration.ofSeconds(1), 2, List.of("tasks", "--workers=20"), Size.SHORT.jvmFlags());
+        List<String> rows = new ArrayList<>();
+
+        ScenarioReport report = new Suite(Size.SHORT, SEED, null)
+                .runHere("soak", Hardware.THREE_NODES, 0, trial -> soak.play(trial, rows::add));
+
+        assertThat(report.passed()).as(report.toText()).isTrue();
+        assertThat(rows).hasSize(1 + soak.periods());
     }
 
     @Test

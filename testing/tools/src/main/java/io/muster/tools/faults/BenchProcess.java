@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -27,11 +26,11 @@ final class BenchProcess implements AutoCloseable {
     private boolean measuring;
     private long failed;
 
-    BenchProcess(Rig rig, List<String> jvmFlags, List<String> arguments, Duration length) throws IOException {
+    BenchProcess(Rig rig, List<String> jvmFlags, List<String> arguments) throws IOException {
         this.rig = rig;
         List<String> all = new ArrayList<>(List.of("bench"));
         all.addAll(arguments);
-        all.addAll(List.of("--progress", "--warmup=1", "--seconds=" + length.toSeconds()));
+        all.addAll(List.of("--progress", "--warmup=1", "--until-eof"));
         process = rig.begin(jvmFlags, all.toArray(String[]::new));
         Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
         reader = Thread.ofPlatform().daemon().start(this::read);
@@ -54,8 +53,9 @@ final class BenchProcess implements AutoCloseable {
                 : new Progress(sorted.size(), sorted.get(sorted.size() / 2), sorted.getLast(), failed);
     }
 
-    /** Waits for the run to end and check its totals. Returns all that it said, unless it passed. */
-    List<String> awaitProblems() throws InterruptedException {
+    /** Ends the run, and waits for it to check its totals. Returns all that it said, unless it passed. */
+    List<String> finish() throws IOException, InterruptedException {
+        process.getOutputStream().close();
         int status = process.waitFor();
         reader.join();
         return status == 0

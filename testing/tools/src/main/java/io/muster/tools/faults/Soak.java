@@ -11,13 +11,13 @@ import java.util.function.ToLongFunction;
 
 /**
  * Runs a workload for many periods, and in each one kills a node and starts it again. Node 0 is spared, so that whatever
- * it leaks adds up.
+ * it leaks adds up. A period lasts at least until its refill has finished, and the load until the last period has.
  *
  * @param wipeEvery in one of so many periods, the node also loses its disk
  * @param bench the arguments of {@code muster bench}
  */
 record Soak(int periods, Duration period, int wipeEvery, List<String> bench, List<String> benchJvmFlags) {
-    /** Fewer periods show no trend, and are too short to say that a refill is late. */
+    /** Fewer periods show no trend. */
     private static final int PERIODS_FOR_A_TREND = 6;
 
     /** The node stays down for this part of a period, after it has run for as long. */
@@ -36,25 +36,22 @@ record Soak(int periods, Duration period, int wipeEvery, List<String> bench, Lis
     void play(Trial trial, Consumer<String> table) throws IOException, InterruptedException {
         trial.underProbes();
         List<SoakPeriod> rows = new ArrayList<>();
-        try (BenchProcess load = new BenchProcess(trial.rig, benchJvmFlags, bench, period.multipliedBy(periods));
+        try (BenchProcess load = new BenchProcess(trial.rig, benchJvmFlags, bench);
                 DiskGauge disks = new DiskGauge(trial.rig)) {
             trial.await(Trial.PROGRESS, "the workload starts", () -> load.isMeasuring() || !load.isRunning());
             table.accept(SoakPeriod.HEADING);
-            long began = System.nanoTime();
             for (int number = 1; number <= periods && (number == 1 || load.isRunning()); number++) {
-                long end = began + number * period.toNanos();
+                long end = System.nanoTime() + period.toNanos();
                 boolean wiped = number % wipeEvery == wipeEvery / 2;
                 long refillMillis = killAndRefill(trial, trial.rig.machines().get(1 + number % 2), wiped);
-                if (periods >= PERIODS_FOR_A_TREND) {
-                    trial.expect(STEADY, "every refill finishes under load", load.isRunning());
-                }
+                trial.expect(STEADY, "every refill finishes under load", load.isRunning());
                 TimeUnit.NANOSECONDS.sleep(end - period.toNanos() / DOWN_ONE_IN - System.nanoTime());
                 long liveMib = trial.rig.machines().getFirst().liveHeapMib();
                 TimeUnit.NANOSECONDS.sleep(end - System.nanoTime());
                 rows.add(new SoakPeriod(number, wiped, refillMillis, disks.takePeaks(), liveMib, load.takeProgress()));
                 table.accept(rows.getLast().toString());
             }
-            trial.note("P1 P2 P3 P4", "no call of the workload fails, and every answer is right", load.awaitProblems());
+            trial.note("P1 P2 P3 P4", "no call of the workload fails, and every answer is right", load.finish());
         }
         judge(trial, rows);
     }
