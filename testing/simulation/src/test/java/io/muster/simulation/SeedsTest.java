@@ -19,9 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedsTest {
-    private static final int SEEDS_AT_A_TIME = 24;
-    private static final int FEWEST_SEEDS = 72;
-    private static final int MOST_SEEDS = 288;
+    private static final int PLAIN_SEEDS = 150;
+    private static final int AIMED_SEEDS_AT_A_TIME = 24;
+    private static final int MOST_SEEDS = 414;
 
     /** For the paths that fewer than one seed in twenty takes by itself. */
     private static final Map<String, List<Fault>> FAULTS_THAT_LEAD_TO = Map.of(
@@ -33,21 +33,24 @@ class SeedsTest {
     @Test
     void theFirstSeedsKeepEveryPromiseAndTakeTheRarePaths() {
         Set<String> untaken = rarePaths();
-        for (int done = 0; done < FEWEST_SEEDS || (done < MOST_SEEDS && !untaken.isEmpty()); done += SEEDS_AT_A_TIME) {
-            List<Fault> favoured = done == 0 ? List.of() : faultsThatLeadTo(untaken);
-            List<SeededRun.Outcome> outcomes = LongStream.rangeClosed(done + 1, done + SEEDS_AT_A_TIME)
-                    .parallel()
-                    .mapToObj(seed -> SeededRun.run(seed, favoured, null))
-                    .toList();
-
-            for (SeededRun.Outcome outcome : outcomes) {
-                assertThat(outcome.violation())
-                        .as("seed %d, favouring %s", outcome.seed(), favoured)
-                        .isNull();
-                untaken.removeAll(outcome.tally().counts().keySet());
-            }
+        runSeeds(1, PLAIN_SEEDS, List.of(), untaken);
+        for (int done = PLAIN_SEEDS; done < MOST_SEEDS && !untaken.isEmpty(); done += AIMED_SEEDS_AT_A_TIME) {
+            runSeeds(done + 1, AIMED_SEEDS_AT_A_TIME, faultsThatLeadTo(untaken), untaken);
         }
         assertThat(untaken).isEmpty();
+    }
+
+    private static void runSeeds(long first, int count, List<Fault> favoured, Set<String> untaken) {
+        List<SeededRun.Outcome> outcomes = LongStream.range(first, first + count)
+                .parallel()
+                .mapToObj(seed -> SeededRun.run(seed, favoured, null))
+                .toList();
+        for (SeededRun.Outcome outcome : outcomes) {
+            assertThat(outcome.violation())
+                    .as("seed %d, favouring %s", outcome.seed(), favoured)
+                    .isNull();
+            untaken.removeAll(outcome.tally().counts().keySet());
+        }
     }
 
     private static List<Fault> faultsThatLeadTo(Set<String> paths) {

@@ -103,13 +103,11 @@ public final class SimulatedClient {
         return name + "#" + sequence;
     }
 
-    /** Makes a named client's calls as a chain, whose value is the list of theirs. Its waits must share one limit. */
-    public Answer chain(List<ModelRequest> requests, Muster view, List<String> identities) {
-        return chainInStages(requests.stream().map(List::of).toList(), view, identities);
-    }
-
-    /** As {@link #chain}, where the calls of each stage run side by side. */
-    public Answer chainInStages(List<List<ModelRequest>> stages, Muster view, List<String> identities) {
+    /**
+     * Makes a named client's calls as a chain, whose value is the list of theirs. The calls of each stage run side by side.
+     * Its waits must share one limit.
+     */
+    public Answer chain(List<List<ModelRequest>> stages, Muster view, List<String> identities) {
         List<ModelRequest> requests = stages.stream().flatMap(List::stream).toList();
         world.count(process, "chain sent");
         world.note(process, requests);

@@ -67,7 +67,7 @@ final class RandomChains implements Workload {
         Muster view = !finishing && dice.chance(impatience)
                 ? run.muster().withDeadline(Duration.ofMillis(dice.spread(2, 500)))
                 : run.muster();
-        run.chainInStages(chain.stages, view, chain.identities).then(result -> {
+        run.chain(chain.stages, view, chain.identities).then(result -> {
             int next = result.status().outcome() == Status.Outcome.UNKNOWN && !result.saysNamespaceIsGone()
                     ? place
                     : place + 1;

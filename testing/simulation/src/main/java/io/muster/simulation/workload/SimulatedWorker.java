@@ -86,7 +86,7 @@ final class SimulatedWorker implements TrainingWorker.Host {
                 .flatMap(List::stream)
                 .map(request -> number + "/" + step.apply(request))
                 .toList();
-        insist(() -> client.chainInStages(stages, muster, identities), results -> {
+        insist(() -> client.chain(stages, muster, identities), results -> {
             List<?> values = (List<?>) requireNonNull(results.value());
             next.accept(values.stream().map(ModelResult::ok).toList());
         });
