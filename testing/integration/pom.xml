@@ -37,12 +37,12 @@
       </plugin>
     </plugins>
   </build>
-  <!-- A test class keeps about four cores busy, so one runs for every four. -->
+  <!-- A test class keeps one or two cores busy on average, so one runs for every two. -->
   <profiles>
     <profile>
       <id>a-process-for-each-class</id>
       <activation><jdk>[25,)</jdk></activation>
-      <properties><it.forks>0.25C</it.forks></properties>
+      <properties><it.forks>0.5C</it.forks></properties>
       <build>
         <plugins>
           <plugin>
@@ -65,7 +65,7 @@
                 <configurationParameters>
                   junit.jupiter.execution.parallel.enabled=true
                   junit.jupiter.execution.parallel.mode.classes.default=concurrent
-                  junit.jupiter.execution.parallel.config.dynamic.factor=0.25
+                  junit.jupiter.execution.parallel.config.dynamic.factor=0.5
                   junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
                 </configurationParameters>
               </properties>
