@@ -224,3 +224,12 @@ were recorded, with no wrong answer.** It took six minutes on 30 cores beside ot
 
 Nobody but their author has read the three new scenarios. What the suite still leaves to other tests is listed in
 [the promises](../testing/README.md#the-checks).
+
+## A soak whose load ended first
+
+A soak of tasks with `--period 12` failed "every refill finishes under load". Run again with 2,000 workers on four busy cores, restarts and
+refills took 10 to 18 s, where a period leaves 8. So the kills fell behind, and the load, which had a fixed length, ended in the eighth
+period of ten. No refill was stuck. The load now runs until the soak ends it, and short soaks are no longer excused from that check.
+
+`bench tasks` had a fault of the same kind. Its parts learn the last round from a counter, and only a barrier had made them wait for the news.
+With that write delayed by 50 ms, a correct store failed. The last round is now named three rounds ahead, which no part can have begun.

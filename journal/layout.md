@@ -57,3 +57,17 @@ about 4,500 words, moved beside their code. The rest was rewritten.
 To share test classes among processes, Maven must load them, which it cannot do on a JDK older than the code. So on such a JDK the
 tests on real processes ran one at a time. They now run as threads of one process there. Building modules in parallel gains
 little, because they form a chain. The simulator's tests were the longest link, and now run side by side.
+
+Later, `mvn verify` took 9.5 minutes on 16 shared cores, and only 37 minutes of processor time. Half went to 19 modules one after
+another, and half to the tests on real processes, whose classes keep 1.4 cores busy on average and not four.
+Now four modules build at once, three long classes run their tests side by side, and twice as many classes of real processes run together.
+That took 7.9 minutes with more work in it (150 plain seeds, not 24), while other jobs kept the 32 cores' load between 50 and 90. So
+the two times do not compare, and a quiet machine's is yet to be taken. No test failed for the crowding.
+
+## One record and one worker
+
+The simulator had `Attempt` and `ObservedCall`, the fault suite and `bench` had `Exchange`, and each side had its own rule for merging the
+attempts at one call. `Exchange` and `Attempts` now serve all three. The simulator and the fault suite also run one `TrainingWorker`,
+written with continuations, since a simulated process cannot block. It saved no lines, but a check that is added to it runs in both.
+Three programs stay apart on purpose. `bench round` must cost little for 6,000 workers, `WorkerProgram` is the only one that uses the
+blocking, typed methods from a process of its own, and the forest is an example for users.
