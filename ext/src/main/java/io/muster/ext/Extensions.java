@@ -8,7 +8,7 @@ import io.muster.ext.deployed.UserType;
 import io.muster.ext.redis.RedisCall;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
-import io.muster.state.api.Objection;
+import io.muster.state.api.Divergence;
 import io.muster.state.apply.CallHook;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Extension;
@@ -73,7 +73,7 @@ public final class Extensions implements Extension {
     }
 
     @Override
-    public List<Objection> takeObjections() {
-        return programs.takeObjections();
+    public List<Divergence> takeDivergences() {
+        return programs.takeDivergences();
     }
 }

@@ -5,8 +5,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.Objection;
 import io.muster.state.core.Slots;
 import java.util.HashSet;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Fencing {
 
     private final GroupState.Factory states;
     private final SystemCalls calls;
-    private final Set<Objection> underWay = new HashSet<>();
+    private final Set<Divergence> underWay = new HashSet<>();
 
     Fencing(GroupState.Factory states, SystemCalls calls) {
         this.states = states;
@@ -29,20 +29,20 @@ final class Fencing {
     }
 
     void tick() {
-        for (Objection objection : states.takeObjections()) {
-            if (underWay.add(objection)) {
-                LOG.warn("Fencing off a type that is not deterministic: {}", objection);
-                fenceFrom(0, objection);
+        for (Divergence divergence : states.takeDivergences()) {
+            if (underWay.add(divergence)) {
+                LOG.warn("Fencing off a type that is not deterministic: {}", divergence);
+                fenceFrom(0, divergence);
             }
         }
     }
 
-    private void fenceFrom(long slot, Objection objection) {
+    private void fenceFrom(long slot, Divergence divergence) {
         if (slot >= Slots.COUNT) {
-            underWay.remove(objection);
+            underWay.remove(divergence);
             return;
         }
-        List<?> arguments = List.of(objection.type(), objection.version(), objection.method());
+        List<?> arguments = List.of(divergence.type(), divergence.version(), divergence.method());
         calls.call(Operation.RANGE_TYPE, Long.toString(slot), "$fence", arguments, true, result -> {
             ByteReader in = new ByteReader(result);
             boolean done = Status.of(in.u8()) == Status.OK;
@@ -50,7 +50,7 @@ final class Fencing {
                     done && Values.read(in) instanceof Map<?, ?> group && group.get("end") instanceof Long end
                             ? end
                             : slot,
-                    objection);
+                    divergence);
         });
     }
 }

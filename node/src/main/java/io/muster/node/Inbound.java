@@ -5,9 +5,9 @@ import io.muster.node.env.Ticker;
 import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.Epochs;
 import io.muster.node.identity.Epochs.Origin;
+import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
-import io.muster.node.link.Passage;
 import io.muster.node.link.Topic;
 import io.muster.node.link.Way;
 import io.muster.node.replica.Replicas;
@@ -102,13 +102,13 @@ record Inbound(
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
             case VIA -> {
-                Passage passage = Passage.read(in);
-                if (passage.destination() == id) {
-                    dispatch(origin, passage.sender(), passage.way(), passage.topic(), in);
-                } else if (passage.topic() == Topic.SHARED_REPLIES) {
-                    results.passOn(passage, in);
+                ForwardingHeader forwarding = ForwardingHeader.read(in);
+                if (forwarding.destination() == id) {
+                    dispatch(origin, forwarding.sender(), forwarding.way(), forwarding.topic(), in);
+                } else if (forwarding.topic() == Topic.SHARED_REPLIES) {
+                    results.passOn(forwarding, in);
                 } else {
-                    junctions.passOn(passage, in, combined -> combining.hold(passage.destination(), combined));
+                    junctions.passOn(forwarding, in, combined -> combining.hold(forwarding.destination(), combined));
                 }
             }
         }

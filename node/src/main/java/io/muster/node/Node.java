@@ -29,7 +29,7 @@ import io.muster.node.status.CredentialStatus;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
-import io.muster.node.tasks.LooseEnds;
+import io.muster.node.tasks.BatchRecovery;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
@@ -79,7 +79,7 @@ public final class Node {
     private final Epochs epochs;
     private final HomeCombiner homeCombiner;
     private final AttemptBatchers taskBatchers;
-    private final LooseEnds looseEnds;
+    private final BatchRecovery batchRecovery;
     private final JunctionCombiner combining;
     private final Router router;
     private final RelayNode home;
@@ -150,7 +150,7 @@ public final class Node {
                 id, this::map, clock, readiness, outside.nodeThread(), ticker, router, this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
-        looseEnds = new LooseEnds(taskBatchers, ownRelay.taskPort(), groups::looseEnds);
+        batchRecovery = new BatchRecovery(taskBatchers, ownRelay.taskPort(), groups::abandonedBatches);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
@@ -358,7 +358,7 @@ public final class Node {
         epochs.tick(now, readiness.hasStopped());
         fencing.tick();
         floorSweep.tick(now, condition.stateBytes());
-        looseEnds.tick(now);
+        batchRecovery.tick(now);
         pressureWatch.tick(now);
         if (outside.store().written() != writtenAtLastTick || readiness.isStopping() || housekeeper.isPlanning()) {
             writtenAtLastTick = outside.store().written();

@@ -1,8 +1,8 @@
 package io.muster.state;
 
 import io.muster.objects.core.ObjectType;
+import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.Objection;
 import io.muster.state.apply.Extension;
 import io.muster.state.apply.Gate;
 import io.muster.state.apply.StagedWrites;
@@ -49,8 +49,8 @@ public final class GroupStates implements GroupState.Factory {
     }
 
     @Override
-    public List<Objection> takeObjections() {
-        return extension.takeObjections();
+    public List<Divergence> takeDivergences() {
+        return extension.takeDivergences();
     }
 
     @Override

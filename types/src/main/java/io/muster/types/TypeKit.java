@@ -14,8 +14,8 @@ import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.GroupStates;
+import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.Objection;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
@@ -117,9 +117,9 @@ public final class TypeKit<T> {
                 .takeWhile(Objects::nonNull)
                 .forEach(rounds -> replicas.forEach(replica -> replica.applyOutcomes(new ByteReader(rounds), answers)));
         for (GroupStates node : nodes) {
-            for (Objection objection : node.takeObjections()) {
+            for (Divergence divergence : node.takeDivergences()) {
                 throw new AssertionError(
-                        "'" + objection.method() + "' of " + objection.type() + " is not deterministic");
+                        "'" + divergence.method() + "' of " + divergence.type() + " is not deterministic");
             }
         }
         return future;

@@ -1,6 +1,6 @@
 package io.muster.ext.deployed;
 
-import io.muster.state.api.Objection;
+import io.muster.state.api.Divergence;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ public final class Programs {
 
     private final Function<byte[], Program> loader;
     private final LinkedHashMap<Long, Program> byHash = new LinkedHashMap<>(16, 0.75f, true);
-    private final Map<String, Objection> objections = new TreeMap<>();
+    private final Map<String, Divergence> divergences = new TreeMap<>();
 
     public Programs(Function<byte[], Program> loader, CodeThread thread) {
         this.loader = loader;
@@ -33,13 +33,13 @@ public final class Programs {
         return byHash.computeIfAbsent(type.hash(), _ -> loader.apply(type.jar()));
     }
 
-    public synchronized void object(Objection objection) {
-        objections.put(objection.type(), objection);
+    public synchronized void report(Divergence divergence) {
+        divergences.put(divergence.type(), divergence);
     }
 
-    public synchronized List<Objection> takeObjections() {
-        List<Objection> taken = List.copyOf(objections.values());
-        objections.clear();
+    public synchronized List<Divergence> takeDivergences() {
+        List<Divergence> taken = List.copyOf(divergences.values());
+        divergences.clear();
         return taken;
     }
 }

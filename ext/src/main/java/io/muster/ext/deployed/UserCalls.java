@@ -7,7 +7,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
-import io.muster.state.api.Objection;
+import io.muster.state.api.Divergence;
 import io.muster.state.apply.CallHook;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
@@ -279,7 +279,7 @@ public class UserCalls implements CallHook {
                 OutcomeCheck.Verdict verdict = check.run(programs.of(code));
                 String method = verdict.differing();
                 if (method != null) {
-                    programs.object(new Objection(code.name(), code.version(), method));
+                    programs.report(new Divergence(code.name(), code.version(), method));
                 }
                 return verdict.nanos();
             });

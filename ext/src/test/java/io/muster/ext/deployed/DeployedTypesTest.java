@@ -13,8 +13,8 @@ import io.muster.state.Caller;
 import io.muster.state.GroupStates;
 import io.muster.state.Inbox;
 import io.muster.state.Replica;
+import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.Objection;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayDeque;
@@ -167,7 +167,7 @@ class DeployedTypesTest {
         deploy(1);
         long waiter = primary.send(Caller.generated(2, 1).call("pot", "other", "take"));
         assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
-        assertThat(states.takeObjections()).containsExactly(new Objection("pot", 1, "dice"));
+        assertThat(states.takeDivergences()).containsExactly(new Divergence("pot", 1, "dice"));
         range("$fence", "pot", 1, "dice");
         deploy(1);
         assertThat(call(Caller.generated(1, 2).call("pot", "p", "add", 1))).isEqualTo(Status.FAILED);

@@ -15,7 +15,7 @@ public final class PrimaryCombiner {
 
     private final Recombiner prompt;
     private final Recombiner ofFleet;
-    private final Turnout turnout = new Turnout();
+    private final FleetProgress fleetProgress = new FleetProgress();
     private final Envelopes calls = new Envelopes();
     private final LongSupplier nanoClock;
 
@@ -33,8 +33,8 @@ public final class PrimaryCombiner {
             return prompt.add(0, bytes, offset, length);
         }
         long now = nanoClock.getAsLong();
-        turnout.count(fromNode, share, now);
-        return ofFleet.add(0, bytes, offset, length, !turnout.expectsMoreAfter(fromNode, now));
+        fleetProgress.count(fromNode, share, now);
+        return ofFleet.add(0, bytes, offset, length, !fleetProgress.expectsMoreAfter(fromNode, now));
     }
 
     public long bytes() {
@@ -54,7 +54,7 @@ public final class PrimaryCombiner {
         Recombiner from = prompt.isEmpty() ? ofFleet : prompt;
         boolean due = !prompt.isEmpty()
                 || ofFleet.hasFinished()
-                || (logIsIdle && !ofFleet.isEmpty() && !turnout.awaitsNodes(nanoClock.getAsLong()));
+                || (logIsIdle && !ofFleet.isEmpty() && !fleetProgress.awaitsNodes(nanoClock.getAsLong()));
         if (due) {
             from.takeNext(out);
         }

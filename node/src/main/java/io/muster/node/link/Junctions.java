@@ -140,16 +140,16 @@ public final class Junctions {
     }
 
     /** Passes on the message that follows in the reader. Its last junction gives combined calls to be added up instead. */
-    public void passOn(Passage passage, ByteReader in, Consumer<CallSection> combined) {
+    public void passOn(ForwardingHeader forwarding, ByteReader in, Consumer<CallSection> combined) {
         int start = in.position();
-        switch (passage.topic()) {
+        switch (forwarding.topic()) {
             case CALLS -> {
                 CallSection calls = CallSection.read(in);
-                int next = passage.hopAfter(self);
-                if (passage.way().first() == self && next == passage.destination()) {
-                    callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(passage.sender());
+                int next = forwarding.hopAfter(self);
+                if (forwarding.way().first() == self && next == forwarding.destination()) {
+                    callers.computeIfAbsent(next, _ -> new IntOpenHashSet()).add(forwarding.sender());
                 }
-                if (calls.kind() == Envelopes.Kind.COMBINED && next == passage.destination()) {
+                if (calls.kind() == Envelopes.Kind.COMBINED && next == forwarding.destination()) {
                     combined.accept(calls);
                     return;
                 }
@@ -169,14 +169,14 @@ public final class Junctions {
             default -> in.varint(); // A question's group, or an echo's time.
         }
         int length = in.position() - start;
-        beginOnward(passage, length).raw(in.array(), start, length);
+        beginOnward(forwarding, length).raw(in.array(), start, length);
     }
 
     /** Starts the next leg of a message, on the lane for so many bytes. */
-    public ByteWriter beginOnward(Passage passage, int bytes) {
-        int next = passage.hopAfter(self);
-        boolean isAnswered = passage.topic() == Topic.PROBE && next == passage.destination();
-        return passage.write(
+    public ByteWriter beginOnward(ForwardingHeader forwarding, int bytes) {
+        int next = forwarding.hopAfter(self);
+        boolean isAnswered = forwarding.topic() == Topic.PROBE && next == forwarding.destination();
+        return forwarding.write(
                 isAnswered
                         ? peers.ask(next, Lane.DATA, Topic.VIA)
                         : peers.begin(next, Peers.laneFor(bytes), Topic.VIA));
@@ -198,7 +198,7 @@ public final class Junctions {
     private ByteWriter begin(int destination, Way way, Lane lane, Topic topic) {
         return way.isDirect()
                 ? peers.begin(destination, lane, topic)
-                : new Passage(self, destination, way, topic).write(peers.begin(way.first(), lane, Topic.VIA));
+                : new ForwardingHeader(self, destination, way, topic).write(peers.begin(way.first(), lane, Topic.VIA));
     }
 
     private Way wayBackTo(int node) {

@@ -23,7 +23,7 @@ public enum Topic {
     DIGEST,
     /** Bytes for the housekeeper. */
     HOUSEKEEPING,
-    /** A {@link Passage}, then a message to or from a router, on its way through {@link Junctions}. */
+    /** A {@link ForwardingHeader}, then a message to or from a router, on its way through {@link Junctions}. */
     VIA,
     /** Relay, length, then a result's id, the result unless the node has it already, and the tags that it answers. */
     SHARED_REPLIES,

@@ -16,8 +16,8 @@ import io.muster.replication.Log;
 import io.muster.replication.LogPosition;
 import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
+import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.LooseEnd;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -114,11 +114,11 @@ public final class Replicas {
                 .anyMatch(leader -> leader != null && leader.hasHeir());
     }
 
-    public List<LooseEnd> looseEnds() {
+    public List<AbandonedBatch> abandonedBatches() {
         return all().stream()
                 .filter(group -> group.isPrimary() && group.hasState())
                 .filter(group -> !group.isBusy())
-                .flatMap(group -> group.state().view().looseEnds().stream())
+                .flatMap(group -> group.state().view().abandonedBatches().stream())
                 .toList();
     }
 

@@ -1,8 +1,8 @@
 package io.muster.node.route;
 
 import io.muster.node.env.NodeClock;
+import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
-import io.muster.node.link.Passage;
 import io.muster.node.link.Peers;
 import io.muster.node.status.PathCounters;
 import io.muster.node.status.PathEvent;
@@ -69,17 +69,17 @@ public final class ResultCache {
     }
 
     /** While too much is on its way, the replies go on without the result, and their relay asks again. */
-    public void passOn(Passage passage, ByteReader in) {
+    public void passOn(ForwardingHeader forwarding, ByteReader in) {
         SharedReplies replies = SharedReplies.read(in);
-        Cached cached = find(passage.sender(), replies);
+        Cached cached = find(forwarding.sender(), replies);
         ByteReader result = cached == null ? SharedReplies.NOTHING : cached.result();
-        int next = passage.hopAfter(self);
+        int next = forwarding.hopAfter(self);
         boolean carries = cached != null
                 && passedOnSinceTick + peers.backlogBytes(next) <= maxBytes
                 && cached.passedTo().add(next);
         passedOnSinceTick += carries ? result.remaining() : 0;
         replies.carrying(carries ? result : SharedReplies.NOTHING)
-                .write(junctions.beginOnward(passage, result.remaining()), junctions);
+                .write(junctions.beginOnward(forwarding, result.remaining()), junctions);
     }
 
     public void tick() {

@@ -11,7 +11,7 @@ import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
 import io.muster.state.snapshot.Reconciliation;
 import io.muster.storage.disk.Disk;
-import io.muster.storage.log.Remains;
+import io.muster.storage.log.SalvageReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,7 +95,7 @@ public final class Salvage {
     }
 
     private void identify(String name, Disk disk) throws IOException {
-        Remains remains = new Remains(disk);
+        SalvageReader remains = new SalvageReader(disk);
         NodeIdentity identity = NodeIdentity.in(remains.nodeRecords());
         if (remains.isForeign()) {
             throw new SalvageFailure(name + " is not a node's data folder");

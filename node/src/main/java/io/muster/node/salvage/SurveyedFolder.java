@@ -3,7 +3,7 @@ package io.muster.node.salvage;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.state.api.GroupState;
 import io.muster.storage.log.FrozenStore;
-import io.muster.storage.log.Remains;
+import io.muster.storage.log.SalvageReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,14 +15,14 @@ import java.util.function.Consumer;
 /** One node's folder, and the copies that it turns out to hold when each is loaded. */
 final class SurveyedFolder {
     private final String name;
-    private final Remains remains;
+    private final SalvageReader remains;
     private final NodeIdentity identity;
     private final Map<Integer, byte[]> records;
     private final List<Copy> copies = new ArrayList<>();
     private final List<String> damage = new ArrayList<>();
     private final Set<Integer> soundGroups = new HashSet<>();
 
-    SurveyedFolder(String name, Remains remains, NodeIdentity identity) throws IOException {
+    SurveyedFolder(String name, SalvageReader remains, NodeIdentity identity) throws IOException {
         this.name = name;
         this.remains = remains;
         this.identity = identity;

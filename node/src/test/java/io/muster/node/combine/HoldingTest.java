@@ -39,21 +39,21 @@ class HoldingTest {
 
     @Test
     void aPrimaryWaitsUntilTheWholeFleetHasSentItsTotals() {
-        Turnout turnout = afterARound();
+        FleetProgress fleetProgress = afterARound();
         for (int node = 0; node < FLEET; node++) {
-            turnout.count(node, new FleetShare(2, 1, FLEET), ROUND);
-            assertThat(turnout.awaitsNodes(ROUND)).isEqualTo(node < FLEET - 1);
+            fleetProgress.count(node, new FleetShare(2, 1, FLEET), ROUND);
+            assertThat(fleetProgress.awaitsNodes(ROUND)).isEqualTo(node < FLEET - 1);
         }
     }
 
     @Test
     void nodesThatKeepTricklingInDoNotHoldATotalUntilItIsTakenForLost() {
-        Turnout turnout = afterARound();
+        FleetProgress fleetProgress = afterARound();
         int node = 0;
         do {
-            turnout.count(node, new FleetShare(2, 1, FLEET), ROUND + node * GAP);
+            fleetProgress.count(node, new FleetShare(2, 1, FLEET), ROUND + node * GAP);
             node++;
-        } while (turnout.awaitsNodes(ROUND + node * GAP));
+        } while (fleetProgress.awaitsNodes(ROUND + node * GAP));
         assertThat(node * GAP).isEqualTo(2000 * MILLISECOND);
     }
 
@@ -66,11 +66,11 @@ class HoldingTest {
         return cohort;
     }
 
-    private static Turnout afterARound() {
-        Turnout turnout = new Turnout();
+    private static FleetProgress afterARound() {
+        FleetProgress fleetProgress = new FleetProgress();
         for (int node = 0; node < FLEET; node++) {
-            turnout.count(node, new FleetShare(1, 1, FLEET), 0);
+            fleetProgress.count(node, new FleetShare(1, 1, FLEET), 0);
         }
-        return turnout;
+        return fleetProgress;
     }
 }

@@ -114,14 +114,14 @@ record NodeCalls(SetState set) {
         long[] lost = lostOf(asked, live);
         long[] open =
                 Arrays.stream(tasks).filter(task -> !live.isWon((int) task)).toArray();
-        long[] barred = set.rightsOfWay.barring(desk, open, call.now());
+        long[] barred = set.reservations.barring(desk, open, call.now());
         boolean commits = lost.length == 0 && barred.length == 0 && !set.commits.wasGivenUp(batch);
         if (commits) {
             commit(asked, live, call.now());
         } else if (open.length > barred.length) {
             live.onSentBack(call.now());
             Set<Long> taken = Arrays.stream(barred).boxed().collect(Collectors.toSet());
-            set.rightsOfWay.onRefused(
+            set.reservations.onRefused(
                     desk,
                     Arrays.stream(open).filter(task -> !taken.contains(task)).toArray(),
                     call.now());
@@ -142,7 +142,7 @@ record NodeCalls(SetState set) {
         boolean commits = last != null
                 && all.stream()
                         .allMatch(batch -> !set.commits.wasGivenUp(batch.id())
-                                && set.rightsOfWay.barring(batch.desk(), batch.tasks(), now).length == 0
+                                && set.reservations.barring(batch.desk(), batch.tasks(), now).length == 0
                                 && Arrays.stream(batch.tasks())
                                         .allMatch(task -> !live.isWon((int) task) && tasks.add(task)));
         for (Batch batch : all) {
@@ -162,7 +162,7 @@ record NodeCalls(SetState set) {
         Arrays.stream(batch.tasks()).forEach(task -> live.win((int) task, now));
         set.commits.commit(batch.id(), batch.tasks().length, batch.receipts(), now);
         set.done += batch.receipts().length == 0 ? set.commits.complete(batch.id()) : 0;
-        set.rightsOfWay.onCommitted(batch.desk(), batch.tasks().length);
+        set.reservations.onCommitted(batch.desk(), batch.tasks().length);
     }
 
     private static long[] lostOf(Batch batch, Schedule live) {

@@ -38,7 +38,7 @@ final class Schedule {
     private static final long LEAST_REVIEW_INTERVAL_MILLIS = 10;
 
     private final Unclaimed unclaimed;
-    private final Holdings holdings = new Holdings();
+    private final TaskLeases taskLeases = new TaskLeases();
     private final Pace pace = new Pace();
 
     /** The open tasks that wanted another attempt at the last review. */
@@ -74,11 +74,11 @@ final class Schedule {
     }
 
     boolean isWon(int task) {
-        return !unclaimed.contains(task) && holdings.task(task) == null;
+        return !unclaimed.contains(task) && taskLeases.task(task) == null;
     }
 
     boolean isWorking(long worker) {
-        Lease lease = holdings.leaseOf(worker);
+        Lease lease = taskLeases.leaseOf(worker);
         return lease != null && !lease.lapsed;
     }
 
@@ -97,19 +97,19 @@ final class Schedule {
     List<OpenTask> grant(Claim claim, long now) throws Hopeless {
         duplicates &= claim.duplicates();
         maxAttempts = claim.maxAttempts() == 0 ? maxAttempts : claim.maxAttempts();
-        Lease held = holdings.leaseOf(claim.worker());
+        Lease held = taskLeases.leaseOf(claim.worker());
         if (held != null) {
             renew(held, now);
             return held.tasks;
         }
         Lease lease = new Lease(claim.worker(), claim.holder(), claim.leaseMillis(), now);
-        int room = Math.min(claim.tasks(), MAX_OPEN - holdings.tasks().size());
+        int room = Math.min(claim.tasks(), MAX_OPEN - taskLeases.tasks().size());
         unclaimed.pick(claim, room, pace, now, index -> lease.add(open(index)));
         if (lease.tasks.isEmpty() && !offered.isEmpty()) {
             addOffered(lease, claim, now);
         }
         if (!lease.tasks.isEmpty()) {
-            holdings.add(lease);
+            taskLeases.add(lease);
             for (OpenTask task : lease.tasks) {
                 task.attempts++;
                 task.grantedAt = now;
@@ -123,7 +123,7 @@ final class Schedule {
     private void addOffered(Lease lease, Claim claim, long now) throws Hopeless {
         Iterator<Integer> indices = offered.iterator();
         for (int passed = 0; indices.hasNext() && passed < MOST_PASSED_OVER && lease.tasks.size() < claim.tasks(); ) {
-            OpenTask task = holdings.task(indices.next());
+            OpenTask task = taskLeases.task(indices.next());
             if (task == null || wantedAt(task) > now) {
                 indices.remove();
                 reviewSoon(now);
@@ -133,7 +133,7 @@ final class Schedule {
                 throw new Hopeless(task);
             }
             boolean alone = task.failures() > 0 || !task.leases.isEmpty();
-            if ((alone && !lease.tasks.isEmpty()) || !task.mayGoTo(claim, holdings.anyoneIsBusy(), now)) {
+            if ((alone && !lease.tasks.isEmpty()) || !task.mayGoTo(claim, taskLeases.anyoneIsBusy(), now)) {
                 passed++;
                 continue;
             }
@@ -147,7 +147,7 @@ final class Schedule {
 
     OpenTask open(int index) {
         unclaimed.take(index);
-        return holdings.open(new OpenTask(index));
+        return taskLeases.open(new OpenTask(index));
     }
 
     /** When the task should get another attempt. Each holder beyond two makes the wait four times as long. */
@@ -164,11 +164,11 @@ final class Schedule {
                 task.grantedAt + (pace.lateAfterMillis(leaseMillis) << (2 * Math.min(Math.max(0, holders - 2), 8)));
         return Math.max(
                 Math.max(task.retryAt(), lateAt),
-                pace.stalledAt(holdings.tasks().size()));
+                pace.stalledAt(taskLeases.tasks().size()));
     }
 
     void win(int index, long now) {
-        OpenTask task = holdings.task(index);
+        OpenTask task = taskLeases.task(index);
         if (task == null) {
             unclaimed.take(index);
             return;
@@ -177,7 +177,7 @@ final class Schedule {
             pace.onProgress(now);
         }
         pace.add(now - task.grantedAt);
-        holdings.close(task);
+        taskLeases.close(task);
         if (!offered.isEmpty()) {
             offered.remove(index);
         }
@@ -191,7 +191,7 @@ final class Schedule {
 
     /** Returns whether the worker holds any of these tasks. It keeps alive no lease that it has not heard of. */
     boolean renew(long worker, long[] tasks, long now) {
-        Lease lease = holdings.leaseOf(worker);
+        Lease lease = taskLeases.leaseOf(worker);
         boolean known = lease != null && Arrays.stream(tasks).anyMatch(task -> task == lease.tasks.get(0).index);
         if (lease != null && known) {
             renew(lease, now);
@@ -203,23 +203,23 @@ final class Schedule {
         if (lease.lapsed) {
             reviewSoon(now);
         }
-        holdings.renew(lease, now);
+        taskLeases.renew(lease, now);
     }
 
     void release(long worker, long now) {
-        Lease lease = holdings.leaseOf(worker);
+        Lease lease = taskLeases.leaseOf(worker);
         if (lease != null) {
-            holdings.end(lease);
+            taskLeases.end(lease);
             lease.tasks.stream().filter(task -> wantedAt(task) <= now).forEach(task -> offered.add(task.index));
             reviewSoon(now);
         }
     }
 
     void fail(long worker, int index, String error, long now) throws Hopeless {
-        Lease lease = holdings.leaseOf(worker);
-        OpenTask task = holdings.task(index);
+        Lease lease = taskLeases.leaseOf(worker);
+        OpenTask task = taskLeases.task(index);
         if (task != null) {
-            holdings.fail(task, lease == null ? "" : lease.holder, error, now);
+            taskLeases.fail(task, lease == null ? "" : lease.holder, error, now);
             reviewSoon(now);
         }
         release(worker, now);
@@ -236,9 +236,9 @@ final class Schedule {
         if (now < reviewAt) {
             return;
         }
-        long next = holdings.expire(now);
+        long next = taskLeases.expire(now);
         List<OpenTask> wanted = new ArrayList<>();
-        for (OpenTask task : holdings.tasks()) {
+        for (OpenTask task : taskLeases.tasks()) {
             long at = wantedAt(task);
             if (at <= now) {
                 wanted.add(task);
@@ -258,12 +258,12 @@ final class Schedule {
     }
 
     private long reviewInterval() {
-        return LEAST_REVIEW_INTERVAL_MILLIS + holdings.tasks().size() / REVIEWED_PER_MILLI;
+        return LEAST_REVIEW_INTERVAL_MILLIS + taskLeases.tasks().size() / REVIEWED_PER_MILLI;
     }
 
     /** When idle workers should claim again, if no review comes first. */
     long workAt(long now) {
-        return !offered.isEmpty() ? now : holdings.tasks().size() < MAX_OPEN ? unclaimed.availableAt(now) : NEVER;
+        return !offered.isEmpty() ? now : taskLeases.tasks().size() < MAX_OPEN ? unclaimed.availableAt(now) : NEVER;
     }
 
     long available(long now) {
@@ -274,22 +274,22 @@ final class Schedule {
         status.put("max_attempts", maxAttempts);
         status.put(
                 "failing",
-                holdings.tasks().stream().filter(task -> task.concern() == 0).count());
+                taskLeases.tasks().stream().filter(task -> task.concern() == 0).count());
         status.put(
                 "lapsed",
-                holdings.tasks().stream().filter(task -> task.concern() == 1).count());
+                taskLeases.tasks().stream().filter(task -> task.concern() == 1).count());
         status.put(
                 "outstanding",
                 IntStream.range(0, 3)
                         .boxed()
-                        .flatMap(concern -> holdings.tasks().stream().filter(task -> task.concern() == concern))
+                        .flatMap(concern -> taskLeases.tasks().stream().filter(task -> task.concern() == concern))
                         .limit(MAX_LISTED)
                         .map(task -> task.describe(now))
                         .toList());
     }
 
     void shiftTimes(long millis) {
-        holdings.shiftTimes(millis);
+        taskLeases.shiftTimes(millis);
         pace.shiftTimes(millis);
         reviewAt = 0;
         unclaimed.shiftTimes(millis);
@@ -301,7 +301,7 @@ final class Schedule {
         pace.write(progress);
         unclaimed.write(progress);
         unclaimed.save(records.add(PROGRESS, progress), TAKEN, SPARE);
-        holdings.save(records, TASK, LEASE);
+        taskLeases.save(records, TASK, LEASE);
         records.add(OFFERED, offered.stream().mapToLong(task -> task).toArray());
     }
 
@@ -316,14 +316,14 @@ final class Schedule {
             }
             case TAKEN -> unclaimed.take(in.natural());
             case SPARE -> unclaimed.restoreSpare(in.natural());
-            case TASK -> holdings.open(OpenTask.read(in));
-            case LEASE -> holdings.restoreLease(in);
+            case TASK -> taskLeases.open(OpenTask.read(in));
+            case LEASE -> taskLeases.restoreLease(in);
             case OFFERED -> offered.add(in.natural());
             default -> throw RecordRuns.unknown(tag);
         }
     }
 
     long bytes() {
-        return 400 + unclaimed.bytes() + holdings.bytes() + 64L * offered.size();
+        return 400 + unclaimed.bytes() + taskLeases.bytes() + 64L * offered.size();
     }
 }

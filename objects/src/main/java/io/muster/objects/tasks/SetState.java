@@ -30,7 +30,7 @@ final class SetState {
     private static final int CUT_OFF = 18;
 
     final Commits commits = new Commits();
-    final RightsOfWay rightsOfWay = new RightsOfWay();
+    final Reservations reservations = new Reservations();
     final TiedBatches tied = new TiedBatches();
     final Waiters observers = new Waiters();
     Watchers watchers = new Watchers();
@@ -101,7 +101,7 @@ final class SetState {
         cutOff.clear();
         watchers = new Watchers();
         commits.forgetGivenUp();
-        rightsOfWay.clear();
+        reservations.clear();
         tied.takeAll();
         observers.clear();
         context.wakeAll(result);
@@ -157,7 +157,7 @@ final class SetState {
         commits.shiftTimes(millis);
         tied.shiftTimes(millis);
         watchers.shiftTimes();
-        rightsOfWay.clear();
+        reservations.clear();
         if (schedule != null) {
             schedule.shiftTimes(millis);
         }
@@ -171,7 +171,7 @@ final class SetState {
         commits.save(
                 records.add(CUT_OFF, cutOff.stream().mapToLong(task -> task).toArray()));
         watchers.save(records);
-        rightsOfWay.save(records);
+        reservations.save(records);
         tied.save(records);
         if (schedule != null) {
             schedule.save(records);
@@ -187,7 +187,7 @@ final class SetState {
                 case CUT_OFF -> cutOff.add(part.natural());
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
-                case RightsOfWay.TAG -> rightsOfWay.restore(part);
+                case Reservations.TAG -> reservations.restore(part);
                 case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);
                 case Watchers.WATCHER -> watchers.add(part.varint(), part.natural());
@@ -221,7 +221,7 @@ final class SetState {
         return 80
                 + text
                 + commits.bytes()
-                + rightsOfWay.bytes()
+                + reservations.bytes()
                 + tied.bytes()
                 + watchers.bytes()
                 + observers.bytes()

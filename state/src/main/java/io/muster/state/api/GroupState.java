@@ -125,7 +125,7 @@ public interface GroupState {
         Restorer restorer();
 
         /** The deployed types that these states have found not to be deterministic, since this was last asked. */
-        default List<Objection> takeObjections() {
+        default List<Divergence> takeDivergences() {
             return List.of();
         }
     }

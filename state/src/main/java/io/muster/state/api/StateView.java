@@ -20,7 +20,7 @@ public interface StateView {
     List<ResultHolder> nextHolders();
 
     /** For the primary: the batches of tasks that need its help. */
-    List<LooseEnd> looseEnds();
+    List<AbandonedBatch> abandonedBatches();
 
     /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
     boolean isPausedFor(long backup);

@@ -2,7 +2,7 @@ package io.muster.state.apply;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.MalformedException;
-import io.muster.state.api.Objection;
+import io.muster.state.api.Divergence;
 import io.muster.state.types.StoredType;
 import java.util.List;
 
@@ -18,7 +18,7 @@ public interface Extension {
     }
 
     /** The stored types that have been found not to be deterministic, since this was last asked. */
-    default List<Objection> takeObjections() {
+    default List<Divergence> takeDivergences() {
         return List.of();
     }
 }

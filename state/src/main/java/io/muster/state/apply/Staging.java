@@ -15,7 +15,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.api.LooseEnd;
+import io.muster.state.api.AbandonedBatch;
 import io.muster.state.apply.StagedWrites.Write;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -68,7 +68,7 @@ public final class Staging {
     private final Dispatcher dispatcher;
 
     /** At the last search, which a state that is new to this replica has yet to have. It is not replicated. */
-    private boolean foundLooseEnds = true;
+    private boolean foundAbandonedBatches = true;
 
     Staging(TypeTable types, GroupNamespaces namespaces, ObjectHost host, Dispatcher dispatcher) {
         this.types = types;
@@ -273,19 +273,19 @@ public final class Staging {
     }
 
     /** Both kinds belong to objects that have timers, and arise only when one rings or is restored. */
-    List<LooseEnd> looseEnds() {
-        List<LooseEnd> found = new ArrayList<>();
-        if (!host.takeChangedOutsideCalls() && !foundLooseEnds) {
+    List<AbandonedBatch> abandonedBatches() {
+        List<AbandonedBatch> found = new ArrayList<>();
+        if (!host.takeChangedOutsideCalls() && !foundAbandonedBatches) {
             return found;
         }
         for (NamespaceState space : namespaces.all()) {
             for (Waits waits : space.sealed ? List.<Waits>of() : space.room.byObject()) {
                 if (waits.object.live instanceof TaskSet set) {
                     set.overdue(namespaces.clocks.now)
-                            .forEach(late -> found.add(new LooseEnd.Unapplied(
+                            .forEach(late -> found.add(new AbandonedBatch.Unapplied(
                                     space.generation, waits.object.name, late.batch(), late.receipts())));
                 } else if (waits.object.live instanceof StagedWrites staged && staged.overdue) {
-                    found.add(new LooseEnd.Unsettled(
+                    found.add(new AbandonedBatch.Unsettled(
                             space.generation,
                             staged.set,
                             staged.batch,
@@ -295,7 +295,7 @@ public final class Staging {
                 }
             }
         }
-        foundLooseEnds = !found.isEmpty();
+        foundAbandonedBatches = !found.isEmpty();
         return found;
     }
 

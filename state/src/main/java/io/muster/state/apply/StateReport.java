@@ -1,7 +1,7 @@
 package io.muster.state.apply;
 
+import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HotObject;
-import io.muster.state.api.LooseEnd;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.StateView;
@@ -34,8 +34,8 @@ record StateReport(
     }
 
     @Override
-    public List<LooseEnd> looseEnds() {
-        return gate.isClosed() ? List.of() : staging.looseEnds();
+    public List<AbandonedBatch> abandonedBatches() {
+        return gate.isClosed() ? List.of() : staging.abandonedBatches();
     }
 
     @Override

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
-import io.muster.state.api.LooseEnd;
+import io.muster.state.api.AbandonedBatch;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;
@@ -49,10 +49,10 @@ class StagingTest extends StagingStory {
         stage(write("counter", "add", 1));
         assertThat(apply(ticket)).isNull();
         assertThat(replica.counter(NAME)).isEqualTo(1L);
-        assertThat(replica.state.view().looseEnds()).isEmpty();
+        assertThat(replica.state.view().abandonedBatches()).isEmpty();
         replica.pass(StagedWrites.PATIENCE_MILLIS);
-        assertThat(replica.restored().state.view().looseEnds())
-                .map(LooseEnd::batch)
+        assertThat(replica.restored().state.view().abandonedBatches())
+                .map(AbandonedBatch::batch)
                 .containsExactly(BATCH);
     }
 

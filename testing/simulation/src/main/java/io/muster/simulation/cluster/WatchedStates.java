@@ -5,8 +5,8 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
 import io.muster.simulation.kernel.Violation;
+import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
-import io.muster.state.api.Objection;
 import io.muster.state.api.StateView;
 import io.muster.state.apply.Staging;
 import io.muster.state.core.Replies;
@@ -76,12 +76,12 @@ final class WatchedStates implements GroupState.Factory {
 
     /** Every simulated type is deterministic. */
     @Override
-    public List<Objection> takeObjections() {
-        List<Objection> objections = states.takeObjections();
-        if (!objections.isEmpty()) {
-            throw new Violation(machine + " ran a deployed type to another end than its primary: " + objections);
+    public List<Divergence> takeDivergences() {
+        List<Divergence> divergences = states.takeDivergences();
+        if (!divergences.isEmpty()) {
+            throw new Violation(machine + " ran a deployed type to another end than its primary: " + divergences);
         }
-        return objections;
+        return divergences;
     }
 
     /** Empty while the node has a snapshot of its own open. */

@@ -72,13 +72,13 @@ public final class TaskRun implements Workload {
     }
 
     /** Whatever was staged has by now been applied or discarded, or is overdue. */
-    private boolean hasLooseEnds() {
+    private boolean hasAbandonedBatches() {
         return cluster.members().stream()
                 .map(Machine::running)
                 .filter(Objects::nonNull)
                 .flatMap(running -> running.node().replicas().stream())
-                .anyMatch(group ->
-                        group.hasState() && !group.state().view().looseEnds().isEmpty());
+                .anyMatch(group -> group.hasState()
+                        && !group.state().view().abandonedBatches().isEmpty());
     }
 
     private void launch() {
@@ -185,7 +185,7 @@ public final class TaskRun implements Workload {
                     level.check(result, driver, () -> watch(driver, number + 1, again));
                 }
             });
-        } else if (again && hasLooseEnds()) {
+        } else if (again && hasAbandonedBatches()) {
             driver.process().after(200 * MILLISECOND, () -> watch(driver, number, true));
         } else if (again) {
             world.count(driver, "task run completed");

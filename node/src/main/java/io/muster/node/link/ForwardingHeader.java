@@ -5,13 +5,13 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 
 /** The header of a message on its way through junctions. */
-public record Passage(int sender, int destination, Way way, Topic topic) {
-    public static Passage read(ByteReader in) {
-        Passage passage = new Passage(in.natural(), in.natural(), Way.read(in), Topic.read(in));
-        if (!passage.topic.passesJunctions()) {
-            throw new MalformedException("a junction does not carry " + passage.topic);
+public record ForwardingHeader(int sender, int destination, Way way, Topic topic) {
+    public static ForwardingHeader read(ByteReader in) {
+        ForwardingHeader forwarding = new ForwardingHeader(in.natural(), in.natural(), Way.read(in), Topic.read(in));
+        if (!forwarding.topic.passesJunctions()) {
+            throw new MalformedException("a junction does not carry " + forwarding.topic);
         }
-        return passage;
+        return forwarding;
     }
 
     ByteWriter write(ByteWriter out) {

@@ -9,7 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  * are logged, and the others' go into the log with those for nothing. In a large cluster most groups hear from only some
  * nodes, so the count cannot end their wait, and a lull does.
  */
-final class Turnout {
+final class FleetProgress {
     /** The missing nodes are given up on after this part of a round. */
     private static final int PATIENCE_PARTS = 4;
 

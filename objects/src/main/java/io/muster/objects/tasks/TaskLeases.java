@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The open tasks, and the leases under which workers hold them. A lease lasts as long as it has a task. */
-final class Holdings {
+final class TaskLeases {
     private final Map<Integer, OpenTask> tasks = new LinkedHashMap<>();
     private final Map<Long, Lease> leases = new LinkedHashMap<>();
     private int liveLeases;

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * All that can still be read in a stopped node's folder, which is never changed. A node goes back to the last state that
  * it has whole, since its peers have the rest. This may be the last copy, so it also offers what lies past the damage.
  */
-public final class Remains {
+public final class SalvageReader {
     private static final Set<String> NO_SIGN_OF_USE = Set.of("lock", "mark", "lost+found");
 
     private final Disk disk;
     private final List<String> files;
     private final LogScan scan;
 
-    public Remains(Disk disk) throws IOException {
+    public SalvageReader(Disk disk) throws IOException {
         this.disk = disk;
         files = disk.list();
         scan = new LogScan(disk, files, null);

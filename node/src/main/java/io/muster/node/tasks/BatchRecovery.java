@@ -3,7 +3,7 @@ package io.muster.node.tasks;
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
 import io.muster.protocol.Status;
-import io.muster.state.api.LooseEnd;
+import io.muster.state.api.AbandonedBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,23 +17,24 @@ import java.util.stream.Collectors;
  * Takes up, for the groups that this node leads, the batches whose own nodes have died or stalled. Whatever fails here
  * is found again by a later search. The node thread owns it.
  */
-public final class LooseEnds {
+public final class BatchRecovery {
     private static final long SEARCH_EVERY_MILLIS = 250;
     private static final int MOST_UNDER_WAY = 256;
 
     private final AttemptBatchers batchers;
     private final BatcherPort port;
-    private final Supplier<List<LooseEnd>> search;
+    private final Supplier<List<AbandonedBatch>> search;
     private final Set<Job> underWay = new HashSet<>();
     private long nextSearchAt;
 
     private record Job(SetAddress set, long batch, boolean applies) {
-        static Job of(LooseEnd end) {
-            return new Job(SetAddress.of(end.namespace(), end.set()), end.batch(), end instanceof LooseEnd.Unapplied);
+        static Job of(AbandonedBatch end) {
+            return new Job(
+                    SetAddress.of(end.namespace(), end.set()), end.batch(), end instanceof AbandonedBatch.Unapplied);
         }
     }
 
-    public LooseEnds(AttemptBatchers batchers, BatcherPort port, Supplier<List<LooseEnd>> search) {
+    public BatchRecovery(AttemptBatchers batchers, BatcherPort port, Supplier<List<AbandonedBatch>> search) {
         this.batchers = batchers;
         this.port = port;
         this.search = search;
@@ -45,7 +46,7 @@ public final class LooseEnds {
         }
         nextSearchAt = now + SEARCH_EVERY_MILLIS;
         batchers.dropUnused();
-        Map<Job, List<LooseEnd>> jobs =
+        Map<Job, List<AbandonedBatch>> jobs =
                 search.get().stream().collect(Collectors.groupingBy(Job::of, LinkedHashMap::new, Collectors.toList()));
         jobs.forEach((job, ends) -> {
             long alike = underWay.stream()
@@ -53,17 +54,17 @@ public final class LooseEnds {
                     .count();
             if (alike < MOST_UNDER_WAY && underWay.add(job)) {
                 switch (ends.getFirst()) {
-                    case LooseEnd.Unapplied batch ->
+                    case AbandonedBatch.Unapplied batch ->
                         new StagedBatch(port, job.set, job.batch, batch.receipts(), () -> {})
                                 .apply(_ -> underWay.remove(job));
-                    case LooseEnd.Unsettled piece -> settle(job, piece.worker(), ends);
+                    case AbandonedBatch.Unsettled piece -> settle(job, piece.worker(), ends);
                 }
             }
         });
     }
 
     /** If the name is not a set's, there is nobody to commit the batch. */
-    private void settle(Job job, long worker, List<LooseEnd> pieces) {
+    private void settle(Job job, long worker, List<AbandonedBatch> pieces) {
         port.callOnce(
                 job.set.namespace(),
                 NO_WAIT_LIMIT,
@@ -76,7 +77,7 @@ public final class LooseEnds {
                             : result[0] == Status.WRONG_TYPE.code()) {
                         LongArrayList receipts = new LongArrayList();
                         pieces.stream()
-                                .map(LooseEnd.Unsettled.class::cast)
+                                .map(AbandonedBatch.Unsettled.class::cast)
                                 .forEach(piece -> new StagedPiece(piece.turn(), piece.slot(), 0).addTo(receipts));
                         new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {}).discard();
                     }
