@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 
 import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
@@ -28,6 +29,10 @@ final class DiskLosses {
     private final Dice dice;
     private final Map<Integer, List<MemoryDisk.Copy>> backups = new HashMap<>();
     private final Map<RunningNode, Long> writtenAtRecovery = new HashMap<>();
+
+    /** For each node that has been harmed, where it had last started over by then. */
+    private final Map<Integer, Long> firstEpochAtHarm = new HashMap<>();
+
     private final boolean foundedWithThree;
     private List<Integer> harmed = List.of();
     private boolean reserved;
@@ -64,6 +69,7 @@ final class DiskLosses {
             harmed = wanted.stream().map(Machine::id).toList();
             watchRecovery();
         }
+        harmed.forEach(node -> firstEpochAtHarm.put(node, firstEpochOf(node)));
         return granted;
     }
 
@@ -137,22 +143,32 @@ final class DiskLosses {
 
     /**
      * A peer that accepted a stray copy may meet the true folder long after, and that is then refilled in its turn. If
-     * another disk is harmed by then, they are two: the stray may have acknowledged calls together with that one.
+     * another disk is harmed by then, they are two: the stray may have acknowledged calls together with that one. So
+     * too for an old copy that its partners have accepted, when only some other node had met its later self.
      */
     private void noticeStartOver() {
         for (Machine machine : cluster.members()) {
             if (!harmed.contains(machine.id())
-                    && cluster.machinesOf(machine.id()).size() > 1
+                    && (cluster.machinesOf(machine.id()).size() > 1 || isUnrefilledSinceHarm(machine.id()))
                     && machine.replicas().stream()
                             .anyMatch(replica ->
                                     replica.lost() && replica.voters().contains(machine.id()))) {
-                cluster.world().count(machine, "true folder refused for a stray copy's sake");
+                cluster.world().count(machine, "folder refused long after it had been let in");
                 if (harmed.isEmpty()) {
                     watchRecovery();
                 }
                 harmed = Stream.concat(harmed.stream(), Stream.of(machine.id())).toList();
             }
         }
+    }
+
+    private boolean isUnrefilledSinceHarm(int node) {
+        return firstEpochAtHarm.getOrDefault(node, -1L) == firstEpochOf(node);
+    }
+
+    private long firstEpochOf(int node) {
+        Member member = cluster.newestMap().member(node);
+        return member == null ? 0 : member.firstEpoch();
     }
 
     private void watchRecovery() {
