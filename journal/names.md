@@ -26,7 +26,22 @@ Links between nodes race only to the TCP connection, because a peer that is gree
 
 Python polls the look-up every millisecond and is not woken by it. That is one mechanism for threads, asyncio, eventlet and gevent.
 
+## Two clusters behind one name
+
+Workers that were given such a name, or such a list, each joined whichever cluster answered first, so every index was handed out twice.
+
+| Option | Verdict |
+|---|---|
+| Greet every address | 288,000 handshakes for 6,000 workers and 48 nodes. |
+| All clients ask the lowest address | It takes the whole fleet's handshakes, and proves nothing while it is down. |
+| The node checks the client's addresses | A caller could make a node dial anything. |
+| Check beside the first calls | A one-call command would have ended by then. |
+| **Before the first call, greet up to three addresses that the welcome does not list** | Chosen. A welcome lists eight nodes, so a small cluster known by its own addresses costs nothing, and neither does a namespace's token. |
+
+With no more than two unlisted addresses of its own cluster, a client cannot miss the other. Between two large clusters of one size it misses one time
+in eight, so a fleet fails loudly. A silent address that is not listed costs 250 ms once. The other addresses of a name are dialed by number, so
+a TLS context of the user's own, which verifies host names, gets no answer from them and notices nothing.
+
 ## What is left
 
 The JVM's own cache of names cannot be bypassed from a library, so a Java program may see a name's old addresses for 30 s.
-Another cluster's node at a stale address loses the race only if the client can tell: by TLS, by a namespace's token or by an earlier welcome.

@@ -112,6 +112,16 @@ def test_a_client_that_knows_its_cluster_passes_over_anothers_nodes(dns, live, r
         foreign.ready()
 
 
+@pytest.mark.parametrize("by_name", [True, False])
+def test_addresses_that_lead_to_two_clusters_are_refused(dns, live, add, by_name):
+    welcome = frames.frame(frames.WELCOME, bytes([frames.VERSION, 7]) + b"another" + bytes(18))
+    places = live, dns.refusing(), dns.answering(welcome), dns.answering(welcome)
+    addresses = dns.name(*places) if by_name else [f"{host}:{port}" for host, port in places]
+    for _ in range(8):
+        with pytest.raises(muster.DidNotHappenError, match="two clusters"):
+            add(addresses)
+
+
 def test_a_refusal_is_reported_though_another_address_is_silent(dns, add):
     with fails_with(muster.DidNotHappenError, Status.DENIED):
         add(dns.name(dns.answering(b""), dns.refusing(), dns.answering(goodbye(Status.DENIED))))

@@ -124,7 +124,7 @@ def test_the_client_follows(trace, monkeypatch):
     for line in trace[1:]:
         first, second, *rest = [*line.replace(":", "").split(), None][: max(2, len(line.split()))]
         if first == "client":
-            client = ScriptedClient("a:1,b:1,c:1", name=second, nodes="only-given")
+            client = ScriptedClient("a:1", name=second, nodes="only-given")
             node = client._session.driver()
         elif first == "cancel":
             node.engine.tracker.give_up(named[second])

@@ -50,6 +50,8 @@ class Channel:
         self.open = True
         #: Set by the node's welcome.
         self.id: GeneratedId | None = None
+        #: If the address is a name, what else it lists.
+        self.other_addresses: list[str] = []
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0

@@ -7,6 +7,7 @@ from .._wire import frames
 from .addresses import Addresses
 from .calls import GeneratedId
 from .channel import Channel, Sender
+from .cluster_check import ClusterCheck
 from .failback import Failback
 from .silence import Silence
 from .timing import NEVER, backoff, draw
@@ -37,6 +38,7 @@ class Home:
         self.silence = Silence()
         #: Channels that have been opened or closed, for the driver to do likewise with their sockets.
         self.changed: list[Channel] = []
+        self.check = ClusterCheck(sender, self.changed)
         #: Oldest first. One that has been welcomed stays here until it becomes the current channel.
         self._attempts: list[Channel] = []
         self._sender = sender
@@ -70,7 +72,7 @@ class Home:
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
-        return due
+        return min(due, self.check.maintain(now)) if self.check.asked else due
 
     def tick(self, late: bool, now: float) -> None:
         if late:
@@ -97,6 +99,8 @@ class Home:
             self._addresses.learn_foreign(channel.address, welcome.nodes, namesake)
             self.refused(channel, Status.NO_NAMESPACE, message, now)
             return
+        if self.cluster_id is None:
+            self.check.begin(channel, welcome, now)
         self.cluster_id = welcome.cluster_id
         self._denied = None
         channel.id = GeneratedId(welcome.client_id)
@@ -138,6 +142,10 @@ class Home:
             self._sender.refuse_all(Status.NO_NAMESPACE, why)
 
     def close(self) -> None:
+        self.check.close()
+        self._leave()
+
+    def _leave(self) -> None:
         self._close_attempts()
         if self.current is not None:
             self._close(self.current)
@@ -173,7 +181,7 @@ class Home:
     def _adopt(self, channel: Channel, now: float) -> None:
         self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
-        self.close()
+        self._leave()
         self.current = channel
         self._quick_hedges_left = _QUICK_HEDGES if self._addresses.are_many() else 0
         self._told_to_move = False

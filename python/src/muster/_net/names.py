@@ -25,6 +25,11 @@ def numeric(address: str) -> Place | None:
         return None
 
 
+def as_text(place: Place) -> str:
+    family, (host, port, *_) = place
+    return f"[{host}]:{port}" if family == socket.AF_INET6 else f"{host}:{port}"
+
+
 def look_up(address: str) -> Lookup:
     """A look-up cannot be interrupted, so each name has at most one, which runs on when its callers have given up."""
     mine = Lookup(address)

@@ -77,6 +77,8 @@ class Race:
 
     def win(self, winner: _Contender) -> None:
         self._running.remove(winner)
+        others = self._untried + [contender.place for contender in self._running if contender.open]
+        self.channel.other_addresses = [names.as_text(place) for place in others]
         self._driver.finish_race(self.channel, winner)
 
     def lose(self, contender: _Contender, refused: bool, report: Callable[[float], None]) -> None:
@@ -115,16 +117,17 @@ class Race:
 
     def _start(self, count: int) -> None:
         for _ in range(min(count, len(self._untried))):
-            contender = _Contender(self, self._driver)
+            contender = _Contender(self, self._driver, self._untried.pop(draw(len(self._untried))))
             self._running.append(contender)
-            self._driver.open_link(contender, self._untried.pop(draw(len(self._untried))))
+            self._driver.open_link(contender, contender.place)
 
 
 class _Contender(Channel):
     """Stands in for the channel, and for its keeper, until the first frame shows what is at one address."""
 
-    def __init__(self, race: Race, driver: Links) -> None:
+    def __init__(self, race: Race, driver: Links, place: names.Place) -> None:
         super().__init__(race.channel.address, cast("Keeper", self), driver.engine, race.channel.opened_at)
+        self.place = place
         self._race = race
         self._real = race.channel
         self._home = driver.engine.home

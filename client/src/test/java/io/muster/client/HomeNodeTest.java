@@ -222,6 +222,7 @@ class HomeNodeTest {
 
     @Test
     void theOnlyNodeIsTriedAgainBesideAHandshakeThatHangs() {
+        cluster.listed = List.of("a:1");
         Muster.builder().addresses("a:1").build(cluster).latch("done").awaitAsync();
         cluster.silent.add("a:1");
         cluster.run(1000);

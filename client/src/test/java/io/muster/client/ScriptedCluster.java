@@ -32,7 +32,7 @@ final class ScriptedCluster implements Environment {
     final Set<String> silent = new HashSet<>();
     final Set<String> down = new HashSet<>();
     final Map<String, byte[]> greetings = new HashMap<>();
-    List<String> listed = List.of();
+    List<String> listed = List.of("a:1", "b:1", "c:1");
     long answerDelayMillis;
     long wallClockOffsetMillis;
     boolean mayBlock;

@@ -66,6 +66,10 @@ final class Addresses {
                 && known.stream().allMatch(address -> foreign.contains(address) || unreached.contains(address));
     }
 
+    List<String> given() {
+        return given;
+    }
+
     boolean learnsNodes() {
         return homes != Homes.ONLY_GIVEN;
     }

@@ -9,17 +9,33 @@ import io.muster.protocol.LittleEndian;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a node: cuts its bytes into frames, and takes each of its events into a turn of the engine. */
 final class Channel implements Link.Listener {
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
 
+    /** Hears what becomes of a connection. */
+    interface Keeper {
+        void welcomed(Channel channel, Welcome welcome, long now);
+
+        void refused(Channel channel, Status status, String message, long now);
+
+        void failed(Channel channel, String reason, long now);
+
+        default void heard(Channel channel, long now) {}
+
+        default void toldToMove(Channel channel, long now) {}
+
+        default void onCallSent() {}
+    }
+
     final String address;
     final Reputation reputation;
     final long openedAt;
     private final Engine engine;
-    private final ConnectionKeeper home;
+    private final Keeper home;
     private final Environment environment;
     private final Link link;
     private @Nullable ByteWriter partial;
@@ -33,18 +49,15 @@ final class Channel implements Link.Listener {
     @Nullable
     GeneratedId id;
 
+    /** If the address is a name, what else it lists. */
+    volatile List<String> otherAddresses = List.of();
+
     long welcomedAt;
     long clusterTime;
     private long clusterTimeAt;
     private long clusterTimeAtByWallClock;
 
-    Channel(
-            String address,
-            Reputation reputation,
-            Engine engine,
-            ConnectionKeeper home,
-            Environment environment,
-            long now) {
+    Channel(String address, Reputation reputation, Engine engine, Keeper home, Environment environment, long now) {
         this.address = address;
         this.reputation = reputation;
         this.engine = engine;
@@ -121,6 +134,11 @@ final class Channel implements Link.Listener {
     @Override
     public boolean accepts(String clusterId) {
         return engine.clusterId().map(clusterId::equals).orElse(true);
+    }
+
+    @Override
+    public void passedOver(List<String> addresses) {
+        otherAddresses = addresses;
     }
 
     @Override

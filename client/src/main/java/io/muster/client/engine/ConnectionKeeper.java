@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a client connected to a node that answers. A doubtful connection is kept until a better one has been welcomed,
  * and a slow attempt runs on beside the next, so that a wrong guess costs a handshake and never a place in a queue.
  */
-final class ConnectionKeeper {
+final class ConnectionKeeper implements Channel.Keeper {
     private static final long HEDGE_AFTER = 400 * MILLIS;
     /** What took one node of many may have taken others, and the extra handshakes are spread thinly. */
     private static final long QUICK_HEDGE_AFTER = 100 * MILLIS;
@@ -40,6 +40,7 @@ final class ConnectionKeeper {
     private final Suspects suspects;
     private final Addresses addresses;
     private final Failback failback;
+    private final ClusterCheck check;
     private final IdleTimer silence = new IdleTimer();
 
     /** Oldest first. One that has been welcomed stays here until it becomes the current channel. */
@@ -68,6 +69,7 @@ final class ConnectionKeeper {
         suspects = environment.suspects();
         addresses = new Addresses(settings, suspects, environment.random());
         failback = new Failback(environment.random());
+        check = new ClusterCheck(engine, environment, authToken);
         Namespace namespace = settings.namespace();
         clusterId = namespace == null ? null : namespace.clusterId();
     }
@@ -80,6 +82,10 @@ final class ConnectionKeeper {
     @Nullable
     String clusterId() {
         return clusterId;
+    }
+
+    boolean maySendCalls() {
+        return !check.isUnderWay();
     }
 
     /** For the message of a call that went unanswered. */
@@ -106,11 +112,12 @@ final class ConnectionKeeper {
         if (busy && current != null) {
             silence.expectAnswer(now);
         }
-        return due;
+        return Math.min(due, check.maintain(now));
     }
 
     /** Calls are sent after {@link #maintain}, in the same turn. */
-    void onCallSent() {
+    @Override
+    public void onCallSent() {
         silence.onCallSent(turnAt);
     }
 
@@ -139,7 +146,8 @@ final class ConnectionKeeper {
         }
     }
 
-    void heard(Channel channel, long now) {
+    @Override
+    public void heard(Channel channel, long now) {
         channel.reputation.heard(now);
         if (channel == current) {
             if (silence.isAlarmed() && !toldToMove) {
@@ -149,7 +157,8 @@ final class ConnectionKeeper {
         }
     }
 
-    void welcomed(Channel channel, Welcome welcome, long now) {
+    @Override
+    public void welcomed(Channel channel, Welcome welcome, long now) {
         if (clusterId != null && !clusterId.equals(welcome.clusterId())) {
             String problem = "it is in cluster " + welcome.clusterId() + ", not " + clusterId;
             foreignWelcome = channel.address + ": " + problem;
@@ -157,6 +166,9 @@ final class ConnectionKeeper {
                     channel.address, welcome.nodes(), nameIn(clusterId).equals(nameIn(welcome.clusterId())));
             refused(channel, Status.NO_NAMESPACE, problem, now);
             return;
+        }
+        if (clusterId == null) {
+            check.begin(channel, welcome, addresses.given(), now);
         }
         clusterId = welcome.clusterId();
         deniedBy = null;
@@ -176,7 +188,8 @@ final class ConnectionKeeper {
         }
     }
 
-    void toldToMove(Channel channel, long now) {
+    @Override
+    public void toldToMove(Channel channel, long now) {
         if (channel != current) {
             failed(channel, "it is stopping or cut off", now);
         } else if (!toldToMove) {
@@ -186,7 +199,8 @@ final class ConnectionKeeper {
     }
 
     /** A refusal from the first node is the user's mistake, and final. Later it is that one node's, unless it lasts and another agrees. */
-    void refused(Channel channel, Status status, String message, long now) {
+    @Override
+    public void refused(Channel channel, Status status, String message, long now) {
         failed(channel, message, now);
         if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
             engine.refuseAll(status, lastProblem);
@@ -201,7 +215,8 @@ final class ConnectionKeeper {
         }
     }
 
-    void failed(Channel channel, String reason, long now) {
+    @Override
+    public void failed(Channel channel, String reason, long now) {
         lastProblem = channel.address + ": " + reason;
         channel.close();
         attempts.remove(channel);
@@ -218,6 +233,11 @@ final class ConnectionKeeper {
     }
 
     void close() {
+        check.close();
+        leave();
+    }
+
+    private void leave() {
         closeAttempts();
         if (current != null) {
             current.close();
@@ -270,7 +290,7 @@ final class ConnectionKeeper {
             channel.reputation.acquit();
         }
         attempts.remove(channel);
-        close();
+        leave();
         current = channel;
         toldToMove = false;
         quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;

@@ -330,7 +330,7 @@ public final class Engine {
             sendingOn = channel;
             calls.sendAllAgain();
         }
-        if (channel != null && channel.id != null) {
+        if (channel != null && channel.id != null && home.maySendCalls()) {
             sendQueued(channel, channel.id, now);
             Call bulk = calls.nextBulk();
             if (bulk == null) {

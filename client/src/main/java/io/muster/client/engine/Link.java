@@ -1,5 +1,7 @@
 package io.muster.client.engine;
 
+import java.util.List;
+
 /** A stream of bytes to a node. No method may block, or call the listener before it returns. */
 public interface Link {
     /**
@@ -29,6 +31,9 @@ public interface Link {
         default boolean accepts(String clusterId) {
             return true;
         }
+
+        /** Comes before a welcome, from a link to a name that lists these addresses too. */
+        default void passedOver(List<String> addresses) {}
 
         /** The node took bytes that had been held up, which shows that it is alive. */
         void progressed();

@@ -1,5 +1,6 @@
 package io.muster.client.net;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /** A node's address, taken apart. An IPv6 host is written in brackets, and kept without them. */
@@ -18,6 +19,12 @@ record Endpoint(String host, int port) {
     /** Whether resolving needs no look-up, and so cannot block. */
     boolean isNumeric() {
         return host.contains(":") || host.chars().allMatch(c -> c == '.' || Character.isDigit(c));
+    }
+
+    /** The same port at one of the host's addresses, as text that {@link #parse} takes. */
+    String at(InetAddress address) {
+        String numeric = address.getHostAddress();
+        return (numeric.contains(":") ? "[" + numeric + "]" : numeric) + ":" + port;
     }
 
     InetSocketAddress resolve() {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ final class RacingLink implements Link {
     /** How long a refusal is held back in the hope that a silent address will do better. */
     private static final int WAVES_AFTER_REFUSAL = 4;
 
-    private final String host;
+    private final Endpoint name;
     private final HostResolver names;
     private final BiFunction<InetAddress, Listener, Link> opener;
     private final Loop loop;
@@ -51,12 +52,12 @@ final class RacingLink implements Link {
     private int wavesSinceRefusal;
 
     private RacingLink(
-            String host,
+            Endpoint name,
             HostResolver names,
             BiFunction<InetAddress, Listener, Link> opener,
             Loop loop,
             Listener listener) {
-        this.host = host;
+        this.name = name;
         this.names = names;
         this.opener = opener;
         this.loop = loop;
@@ -64,12 +65,12 @@ final class RacingLink implements Link {
     }
 
     static Link open(
-            String host,
+            Endpoint name,
             HostResolver names,
             BiFunction<InetAddress, Listener, Link> opener,
             Loop loop,
             Listener listener) {
-        RacingLink link = new RacingLink(host, names, opener, loop, listener);
+        RacingLink link = new RacingLink(name, names, opener, loop, listener);
         link.lookUp();
         return link;
     }
@@ -105,7 +106,7 @@ final class RacingLink implements Link {
     }
 
     private void lookUp() {
-        var unused = names.lookUp(host, LOOKUP_PATIENCE)
+        var unused = names.lookUp(name.host(), LOOKUP_PATIENCE)
                 .whenCompleteAsync(
                         (addresses, failure) -> {
                             if (failure == null) {
@@ -146,6 +147,12 @@ final class RacingLink implements Link {
         }
     }
 
+    private synchronized List<String> addressesBesides(Contender contender) {
+        Stream<InetAddress> rivals =
+                running.stream().filter(other -> !other.equals(contender)).map(other -> other.address);
+        return Stream.concat(untried.stream(), rivals).map(name::at).toList();
+    }
+
     private synchronized void win(Contender contender) {
         running.stream().filter(other -> !other.equals(contender)).forEach(other -> other.link.close());
         running.retainAll(List.of(contender));
@@ -177,10 +184,12 @@ final class RacingLink implements Link {
     private final class Contender implements Listener {
         private static final int TYPE_OFFSET = Integer.BYTES;
 
+        final InetAddress address;
         final Link link;
         private final ByteWriter heard = new ByteWriter();
 
         Contender(InetAddress address) {
+            this.address = address;
             link = opener.apply(address, this);
         }
 
@@ -202,6 +211,7 @@ final class RacingLink implements Link {
             } else if (first.length >= TYPE_OFFSET + size) {
                 Runnable passOn = () -> listener.received(first, 0, first.length);
                 if (type == Frames.WELCOME && isOurs(new ByteReader(first, TYPE_OFFSET + 1, size - 1))) {
+                    listener.passedOver(addressesBesides(this));
                     win(this);
                     passOn.run();
                 } else {

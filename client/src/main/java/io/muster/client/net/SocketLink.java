@@ -58,7 +58,7 @@ final class SocketLink implements Link {
                 return open(endpoint, endpoint.resolve(), trust, loop, listener);
             }
             return RacingLink.open(
-                    endpoint.host(),
+                    endpoint,
                     names,
                     (host, contender) ->
                             open(endpoint, new InetSocketAddress(host, endpoint.port()), trust, loop, contender),
