@@ -62,11 +62,11 @@ def sections(data):
 def describe(call):
     flags, _namespace, _limit = call.byte(), call.varint(), call.varint()
     identity = "unrecorded"
-    if flags & frames.POSITIONAL:
+    if flags & frames.POSITIONAL == frames.POSITIONAL:
         name = call.text()
-        sequence, above_floor, ordinal, count, repeat = (call.varint() for _ in range(5))
+        sequence, above_floor, count, repeat = (call.varint() for _ in range(4))
         read = f" {repeat} {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if repeat else ""
-        identity = f"{name}[{sequence - above_floor} {sequence} {ordinal} {count}{read}]"
+        identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
     elif flags & frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
         call.varint(), call.varint(), call.raw(4)

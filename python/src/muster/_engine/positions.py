@@ -16,11 +16,10 @@ _64_BITS = (1 << 64) - 1
 class Positions:
     """Counts from one checkpoint to the next: changes by their object, and reads from the last change or wait."""
 
-    def __init__(self, floor: int, ordinal: int) -> None:
+    def __init__(self, floor: int) -> None:
         self.floor = floor
         #: The number of the next change.
         self.sequence = floor
-        self._ordinal = ordinal
         self.changes: dict[str, int] = {}
         self._reads: dict[bytes, int] = {}
         self._anchor = 0
@@ -28,16 +27,15 @@ class Positions:
 
     def take(self, request: Request[Any]) -> tuple[bytes, int]:
         """The encoded position of the next call, and its repeat."""
-        sequence, ordinal, effect = self.sequence, self._ordinal, request.effect
-        self._ordinal += ordinal > 0
+        sequence, effect = self.sequence, request.effect
         count = self.changes.get(request.object_name, 0)
         if effect not in READS:
             self.changes[request.object_name] = count + 1
             self.sequence += 1
             self._anchor_at(_hash_of_name(request.object_name) + count + 1 + self._branch)
-            return frames.position(self.floor, sequence, ordinal, count + 1, 0, 0), 0
+            return frames.position(self.floor, sequence, count + 1, 0, 0), 0
         repeat = self._reads[request.operation] = self._reads.get(request.operation, 0) + 1
-        position = frames.position(self.floor, sequence, ordinal, count, repeat, self._anchor)
+        position = frames.position(self.floor, sequence, count, repeat, self._anchor)
         if effect in ("watch", "release"):
             self.waited_for(request.operation)
         return position, repeat

@@ -14,7 +14,7 @@ from .request import ENTERED_LOOPS, Request
 
 #: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
 _HEADER_BYTES = 48
-#: Added to the floor that a checkpoint stores. One without it is from protocol version 1, whose records may be left.
+#: Added to the floor that a checkpoint stores. One without it is from version 1, and gives the floor 0, which groups refuse.
 _POSITIONAL = 1 << 62
 #: Of all clients.
 _OPEN_LOOPS: set[object] = set()
@@ -37,7 +37,7 @@ class ProgramOrder:
         self.inherited = False
         #: Calls that ended without a recorded outcome. Only repeating them lets the program go on.
         self._unsettled: dict[int, Call] = {}
-        self._positions = Positions(1, 1)
+        self._positions = Positions(1)
         self._prerequisites = Prerequisites()
         #: The objects that were changed before the first resume, if that found no checkpoint. None until then.
         self._changed_before_resume: set[str] | None = None
@@ -124,7 +124,7 @@ class ProgramOrder:
             self._replace_refused_checkpoint(request)
         call = self.number(request)
         if not repeated:
-            self._positions = Positions(floor, 0)
+            self._positions = Positions(floor)
         return call
 
     def resume(self, request: Request[Any]) -> Call:
@@ -142,7 +142,7 @@ class ProgramOrder:
             if self._changed_before_resume is None:
                 self._changed_before_resume = set(self._positions.changes if number == 1 else ())
                 self._first_change = self._positions.sequence if number == 1 else 1
-            self._positions = Positions(number % _POSITIONAL, number if number < _POSITIONAL else 0)
+            self._positions = Positions(1 if number == 1 else max(0, number - _POSITIONAL))
             if number == 1:
                 self._positions.sequence = self._first_change
             self._prerequisites = Prerequisites()

@@ -19,7 +19,7 @@ CHAIN, ROOM_WANTED, ROOM, PART = range(10, 14)
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.
-UNRECORDED, GENERATED, STEP, POSITIONAL, NAMED = 0, 1, 3, 32, 33
+UNRECORDED, GENERATED, STEP, POSITIONAL, NAMED = 0, 1, 3, 34, 33
 RETRY, WITHDRAW, NONCE = 4, 16, 64
 
 _STATUSES = {status.value: status for status in Status}
@@ -74,8 +74,8 @@ def numbered(client: bytes, sequence: int, floor: int) -> bytes:
     return client + varint(sequence) + varint(sequence - floor)
 
 
-def position(floor: int, sequence: int, ordinal: int, count: int, repeat: int, anchor: int) -> bytes:
-    numbers = b"".join(map(varint, (sequence, sequence - floor, ordinal, count, repeat)))
+def position(floor: int, sequence: int, count: int, repeat: int, anchor: int) -> bytes:
+    numbers = b"".join(map(varint, (sequence, sequence - floor, count, repeat)))
     return numbers + anchor.to_bytes(8, "little") if repeat else numbers
 
 

@@ -47,7 +47,7 @@ class NamedClientTest {
         assertDidNotHappen(retried, Status.TOO_LARGE);
 
         trees.addAndGetAsync(5);
-        assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
+        assertThat(cluster.next().call().identity()).isEqualTo("ada#1");
     }
 
     @Test
@@ -160,7 +160,7 @@ class NamedClientTest {
         trees.incrementAndGetAsync();
         cluster.next().refuse(Status.SUPERSEDED);
         ada.resumeAsync();
-        cluster.next().answer(List.of(9, STATE));
+        cluster.next().answer(List.of(Position.LIMIT + 9, STATE));
         trees.getAsync();
         assertThat(cluster.next().call().identity()).isEqualTo("ada#9");
     }

@@ -138,7 +138,7 @@ class PublishedTracesTest {
 
     private static String describe(Position at) {
         String read = at.isChange() ? "" : " %d %04x".formatted(at.repeat(), at.anchor() & 0xFFFF);
-        return "[%d %d %d %d%s]".formatted(at.floor(), at.sequence(), at.ordinal(), at.count(), read);
+        return "[%d %d %d%s]".formatted(at.floor(), at.sequence(), at.count(), read);
     }
 
     private static String outcomeOf(CompletableFuture<?> request) {

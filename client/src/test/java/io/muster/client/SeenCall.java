@@ -46,9 +46,7 @@ record SeenCall(long requestId, CallView view, List<Object> arguments, boolean b
             case CallHeader.GENERATED ->
                 "id" + LittleEndian.getLong(view.bytes(), view.client().offset()) + "#" + view.sequence();
             case CallHeader.NAMED -> view.client() + "#" + view.sequence();
-            case CallHeader.POSITIONAL ->
-                view.client() + "#"
-                        + (view.position().ordinal() > 0 ? view.position().ordinal() : view.sequence());
+            case CallHeader.POSITIONAL -> view.client() + "#" + view.sequence();
             case CallHeader.STEP -> view.client() + "/" + view.step();
             default -> "unrecorded";
         };

@@ -8,7 +8,7 @@ public final class CallHeader {
     /** An id from a node's welcome, a sequence number, a floor and a stamp. */
     public static final int GENERATED = 1;
 
-    /** As {@link #NAMED}, from protocol version 1, whose clients also numbered a program's calls this way. */
+    /** Only in old logs and snapshots: as {@link #NAMED}, but version 1 also numbered a program's calls this way. */
     public static final int NAMED_V1 = 2;
 
     /** A client's name and a step key. */
@@ -21,6 +21,9 @@ public final class CallHeader {
     public static final int NAMED = 5;
 
     public static final int LAST_KIND = NAMED;
+
+    /** What stands for {@link #POSITIONAL} in the flags. Its own number there marks version 2's, which had one more field. */
+    private static final int POSITIONAL_IN_FLAGS = 6;
 
     /** An earlier copy of this call may have reached its group. */
     public static final int RETRY = 4;
@@ -48,6 +51,15 @@ public final class CallHeader {
     private CallHeader() {}
 
     static int kindIn(int flags) {
+        int kind = kindBitsIn(flags);
+        return kind == POSITIONAL_IN_FLAGS ? POSITIONAL : kind;
+    }
+
+    static boolean isOfEarlierVersion(int flags) {
+        return kindBitsIn(flags) == NAMED_V1 || kindBitsIn(flags) == POSITIONAL;
+    }
+
+    private static int kindBitsIn(int flags) {
         return (flags & LOW_KIND_BITS) + ((flags & HIGH_KIND_BIT) == 0 ? 0 : LOW_KIND_BITS + 1);
     }
 
@@ -79,7 +91,7 @@ public final class CallHeader {
 
     public static void positional(
             ByteWriter out, int flags, long namespace, long waitLimitMillis, byte[] client, Position position) {
-        begin(out, POSITIONAL, flags, namespace, waitLimitMillis);
+        begin(out, POSITIONAL_IN_FLAGS, flags, namespace, waitLimitMillis);
         position.write(out.blob(client));
     }
 

@@ -156,7 +156,7 @@ public final class CallView {
     }
 
     private void readPosition() {
-        ordinal = in.varint();
+        ordinal = isOfEarlierVersion() ? in.varint() : 0;
         count = in.varint();
         repeat = in.varint();
         anchor = repeat == 0 ? 0 : in.i64();
@@ -172,6 +172,16 @@ public final class CallView {
     /** One of the kinds in {@link CallHeader}. */
     public int kind() {
         return kind;
+    }
+
+    /** Whether its header is of a kind that only old logs may hold. */
+    public boolean isOfEarlierVersion() {
+        return CallHeader.isOfEarlierVersion(flags);
+    }
+
+    /** Only for a positional call: the number that version 1 gave it, if it is from a log of version 2, or else 0. */
+    public long ordinal() {
+        return ordinal;
     }
 
     public boolean isRetry() {
@@ -231,7 +241,7 @@ public final class CallView {
 
     /** Only for a call of kind {@link CallHeader#POSITIONAL}. */
     public Position position() {
-        return new Position(floor, sequence, ordinal, count, repeat, anchor);
+        return new Position(floor, sequence, count, repeat, anchor);
     }
 
     public Span type() {

@@ -5,14 +5,13 @@ package io.muster.protocol;
  * skip or add calls to other objects. A read is known by its operation, {@code count}, {@code anchor} and {@code repeat},
  * so a rerun may skip or add other reads. Both are counted afresh from each checkpoint.
  *
- * @param floor the number of the first change after the last checkpoint
+ * @param floor the number of the first change after the last checkpoint, or 0 if that is one of version 1
  * @param sequence the number of this change among all the client's changes, or for a read that of the next
- * @param ordinal the number that protocol version 1 gave the call, or 0 once a checkpoint has superseded such calls
  * @param count how many changes the client has made to the object, with this one
  * @param repeat 0 for a change; for a read, how often it has been made since the anchor, with this time
  * @param anchor stands for the last change or wait before a read
  */
-public record Position(long floor, long sequence, long ordinal, long count, long repeat, long anchor) {
+public record Position(long floor, long sequence, long count, long repeat, long anchor) {
     /** Sequence numbers stay below this. */
     public static final long LIMIT = 1L << 62;
 
@@ -21,11 +20,7 @@ public record Position(long floor, long sequence, long ordinal, long count, long
     }
 
     void write(ByteWriter out) {
-        out.varint(sequence)
-                .varint(sequence - floor)
-                .varint(ordinal)
-                .varint(count)
-                .varint(repeat);
+        out.varint(sequence).varint(sequence - floor).varint(count).varint(repeat);
         if (!isChange()) {
             out.i64(anchor);
         }

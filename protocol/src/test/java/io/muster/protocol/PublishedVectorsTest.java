@@ -154,7 +154,7 @@ class PublishedVectorsTest {
 
     private static Position position(JsonNode fields) {
         long[] at = fields.valueStream().mapToLong(JsonNode::asLong).toArray();
-        return new Position(at[0], at[1], at[2], at[3], at[4], at[5]);
+        return new Position(at[0], at[1], at[2], at[3], at[4]);
     }
 
     private static Object build(JsonNode spec) {

@@ -47,6 +47,20 @@ public record Caller(
                 position);
     }
 
+    /** Its ordinal takes the place of a sequence number, which the position has. */
+    public static Caller atInVersion2(String name, Position position, long ordinal) {
+        return new Caller(
+                CallHeader.POSITIONAL,
+                name,
+                "",
+                ordinal,
+                0,
+                0,
+                CallHeader.DEFAULT_NAMESPACE,
+                CallHeader.NO_WAIT_LIMIT,
+                position);
+    }
+
     public static Caller step(String name, String step) {
         return of(CallHeader.STEP, name, step, 0);
     }
@@ -101,8 +115,7 @@ public record Caller(
                         .blob(client)
                         .varint(sequence)
                         .varint(sequence - floor);
-            case CallHeader.POSITIONAL ->
-                CallHeader.positional(out, 0, namespace, limit, client, requireNonNull(position));
+            case CallHeader.POSITIONAL -> writePositional(out, client, requireNonNull(position));
             case CallHeader.STEP -> CallHeader.step(out, 0, namespace, limit, client, step.getBytes(UTF_8));
             default -> CallHeader.unrecorded(out, kind, namespace);
         }
@@ -111,5 +124,18 @@ public record Caller(
             Values.write(out, argument);
         }
         return new CallView().wrap(out.toArray(), 0, out.size());
+    }
+
+    private void writePositional(ByteWriter out, byte[] client, Position at) {
+        if (sequence == 0) {
+            CallHeader.positional(out, 0, namespace, limit, client, at);
+            return;
+        }
+        out.u8(32).varint(namespace).varint(limit + 1).blob(client);
+        out.varint(at.sequence())
+                .varint(at.sequence() - at.floor())
+                .varint(sequence)
+                .varint(at.count())
+                .varint(0);
     }
 }

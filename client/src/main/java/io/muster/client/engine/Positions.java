@@ -22,13 +22,11 @@ final class Positions {
     private @Nullable Map<EncodedOperation, Long> reads;
 
     private long sequence;
-    private long ordinal;
     private long anchor;
     private long branch;
 
-    Positions(long floor, long ordinal) {
+    Positions(long floor) {
         this.floor = floor;
-        this.ordinal = ordinal;
         sequence = floor;
     }
 
@@ -49,15 +47,14 @@ final class Positions {
         EncodedOperation operation = request.payload.current();
         String object = operation.object;
         MethodEffect effect = effectOf(request);
-        long ownOrdinal = ordinal == 0 ? 0 : ordinal++;
         if (!READS.contains(effect)) {
             long count = changes.increment(object);
             anchorAt(fnv(FNV_OFFSET, object.getBytes(StandardCharsets.UTF_8)) + count + branch);
-            return new Position(floor, sequence++, ownOrdinal, count, 0, 0);
+            return new Position(floor, sequence++, count, 0, 0);
         }
         reads = reads == null ? new HashMap<>(2) : reads;
         long repeat = reads.merge(operation, 1L, Long::sum);
-        Position position = new Position(floor, sequence, ownOrdinal, changes.of(object), repeat, anchor);
+        Position position = new Position(floor, sequence, changes.of(object), repeat, anchor);
         if (effect == MethodEffect.WATCH || effect == MethodEffect.RELEASE) {
             waitedFor(operation.bytes());
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * calls went unanswered on the way and whichever checkpoint it started from.
  */
 final class ProgramOrder {
-    /** Added to the floor that a checkpoint stores. One without it is from protocol version 1, whose records may be left. */
+    /** Added to the floor that a checkpoint stores. One without it is from version 1, and gives the floor 0, which groups refuse. */
     private static final long POSITIONAL = Position.LIMIT;
 
     private final @Nullable String name;
@@ -25,7 +25,7 @@ final class ProgramOrder {
     /** Calls that ended without a recorded outcome, in order. Only repeating them lets the program go on. */
     private final NavigableMap<Long, Call> unsettled = new TreeMap<>();
 
-    private Positions positions = new Positions(1, 1);
+    private Positions positions = new Positions(1);
 
     private Prerequisites prerequisites = new Prerequisites();
 
@@ -123,7 +123,7 @@ final class ProgramOrder {
         }
         Call call = number(request);
         if (!repeated) {
-            positions = new Positions(floor, 0);
+            positions = new Positions(floor);
         }
         return call;
     }
@@ -145,7 +145,7 @@ final class ProgramOrder {
                 changedBeforeResume = number == 1 ? positions.changedObjects() : Set.of();
                 firstChange = number == 1 ? positions.sequence() : 1;
             }
-            positions = new Positions(number % POSITIONAL, number < POSITIONAL ? number : 0);
+            positions = new Positions(number == 1 ? 1 : Math.max(0, number - POSITIONAL));
             if (number == 1) {
                 positions.continueFrom(firstChange);
             }

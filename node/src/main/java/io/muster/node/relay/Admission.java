@@ -79,6 +79,9 @@ final class Admission {
             return Status.TOO_LARGE.result("the arguments take " + call.argumentsLength() + " bytes; the limit is "
                     + Limits.MAX_PAYLOAD_BYTES);
         }
+        if (call.isOfEarlierVersion()) {
+            return Status.MALFORMED.result("the call's header is of an earlier version's kind");
+        }
         byte[] outOfReach = refusalOfRun(call, role);
         if (outOfReach != null) {
             return outOfReach;

@@ -44,7 +44,7 @@ final class ExactlyOnce {
         this.sampler = sampler;
         namespaces = dispatcher.namespaces;
         host = dispatcher.host;
-        known = new KnownCalls(namespaces, host.account);
+        known = new KnownCalls(namespaces);
     }
 
     void apply(Envelope envelope, boolean full, Replies replies) {

@@ -1,6 +1,5 @@
 package io.muster.state.apply;
 
-import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.CommonResults;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -24,11 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Recognises and answers the calls that have run before, or might have. It changes nothing that is replicated. */
 final class KnownCalls {
     private final GroupNamespaces namespaces;
-    private final RoomAccount account;
     private final CallRecord record = new CallRecord();
 
-    KnownCalls(GroupNamespaces namespaces, RoomAccount account) {
-        this.account = account;
+    KnownCalls(GroupNamespaces namespaces) {
         this.namespaces = namespaces;
     }
 
@@ -98,9 +95,7 @@ final class KnownCalls {
             return client;
         }
         Clients others = clientsOfOtherKinds(envelope.call());
-        Client holder = others == null || outlivedUpgrade(others, envelope.call())
-                ? null
-                : SharedNumbers.findRecord(others, envelope, record);
+        Client holder = others == null ? null : SharedNumbers.findRecord(others, envelope, record);
         return holder == null || isVacatedBy(envelope) ? null : holder;
     }
 
@@ -126,16 +121,7 @@ final class KnownCalls {
                             + "saving it: every run must save its checkpoints at the same places");
         }
         Clients others = clientsOfOtherKinds(call);
-        if (others != null && outlivedUpgrade(others, call)) {
-            return Status.EXPIRED.result("client '" + call.client() + "' began its work under release 0.1.0, which "
-                    + "numbered calls in another way: start the work again in a new namespace");
-        }
         return others == null ? null : SharedNumbers.refusal(others, envelope, record);
-    }
-
-    /** Older logs are replayed as they ran, when such a worker went on until a call was in doubt. */
-    private boolean outlivedUpgrade(Clients clients, CallView call) {
-        return SharedNumbers.isRerunOfVersion1(clients, call) && account.rules() == LogRules.CURRENT;
     }
 
     private @Nullable Clients clientsOfOtherKinds(CallView call) {

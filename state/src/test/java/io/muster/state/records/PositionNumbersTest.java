@@ -17,21 +17,21 @@ class PositionNumbersTest {
 
     private Replica group = new Replica();
 
-    /** Before the first checkpoint, by a program that has made no reads. */
+    /** Before the first checkpoint. */
     private static Caller change(long sequence, long count) {
-        return change(sequence, sequence, count);
+        return Caller.at("ada", new Position(1, sequence, count, 0, 0));
     }
 
-    private static Caller change(long sequence, long ordinal, long count) {
-        return Caller.at("ada", new Position(1, sequence, ordinal, count, 0, 0));
+    private static Caller changeInVersion2(long sequence, long ordinal, long count) {
+        return Caller.atInVersion2("ada", new Position(1, sequence, count, 0, 0), ordinal);
     }
 
     private static Caller changeAfterCheckpoint(long floor, long count) {
-        return Caller.at("ada", new Position(floor, floor + count - 1, 0, count, 0, 0));
+        return Caller.at("ada", new Position(floor, floor + count - 1, count, 0, 0));
     }
 
     private static CallView read(long count, long repeat, long anchor) {
-        return Caller.at("ada", new Position(1, 1, 0, count, repeat, anchor)).call("counter", "c", "get");
+        return Caller.at("ada", new Position(1, 1, count, repeat, anchor)).call("counter", "c", "get");
     }
 
     @Test
@@ -119,7 +119,7 @@ class PositionNumbersTest {
         group = group.restored();
         assertThat(group.call(change(1, 1).add("c"))).isEqualTo(Status.EXPIRED);
         assertThat(group.call(change(2, 1).add("new"))).isEqualTo(Status.EXPIRED);
-        Caller resumedElsewhere = Caller.at("bob", new Position(9, 9, 9, 1, 0, 0));
+        Caller resumedElsewhere = Caller.at("bob", new Position(0, 0, 1, 0, 0));
         assertThat(group.call(resumedElsewhere.add("new"))).isEqualTo(Status.EXPIRED);
         assertThat(group.counter("new")).isEqualTo(0L);
         assertThat(group.call(Caller.named("ada", 1).add("c"))).isEqualTo(1L);
@@ -131,20 +131,21 @@ class PositionNumbersTest {
         group.call(Caller.namedInVersion1("ada", 4).add("c"));
         group = group.restored();
         group.state.allow(Room.UNLIMITED.asVersion2());
-        assertThat(group.call(change(1, 2, 1).add("c"))).isEqualTo(1L);
-        assertThat(group.call(change(2, 4, 2).add("c"))).isEqualTo(2L);
+        assertThat(group.call(changeInVersion2(1, 2, 1).add("c"))).isEqualTo(1L);
+        assertThat(group.call(changeInVersion2(2, 4, 2).add("c"))).isEqualTo(2L);
         assertThat(group.call(Caller.named("ada", 4).add("c"))).isEqualTo(2L);
-        assertThat(group.call(change(3, 6, 3).add("c"))).isEqualTo(3L);
+        assertThat(group.call(changeInVersion2(3, 6, 3).add("c"))).isEqualTo(3L);
     }
 
     @Test
     void inALogOfVersion2SuchAWorkerWasRefusedIfItsReadsDiffered() {
         group.state.allow(Room.UNLIMITED.asVersion2());
         group.call(Caller.namedInVersion1("ada", 2).floor(2).add("c"));
-        assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(Status.SUPERSEDED);
-        assertThat(group.call(change(1, 3, 1).add("c"))).isEqualTo(Status.EXPIRED);
+        assertThat(group.call(changeInVersion2(1, 1, 1).add("c"))).isEqualTo(Status.SUPERSEDED);
+        assertThat(group.call(changeInVersion2(1, 3, 1).add("c"))).isEqualTo(Status.EXPIRED);
         group.call(Caller.namedInVersion1("ada", 6).add("d"));
-        assertThat(group.call(change(1, 5, 1).call("counter", "d", "add", 2))).isEqualTo(Status.EXPIRED);
+        assertThat(group.call(changeInVersion2(1, 5, 1).call("counter", "d", "add", 2)))
+                .isEqualTo(Status.EXPIRED);
         assertThat(group.counter("c")).isEqualTo(1L);
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class History {
     public final GiveBacks giveBacks = new GiveBacks(this);
+    public final ChainedCalls chainedCalls = new ChainedCalls();
 
     private final Map<Long, Namespace> namespaces = new TreeMap<>();
 

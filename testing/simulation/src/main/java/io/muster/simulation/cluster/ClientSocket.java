@@ -63,6 +63,7 @@ public final class ClientSocket implements Link {
         if (!closedAtClient) {
             world.witness(frame);
             cluster.history().giveBacks.sent(client.toString(), frame);
+            cluster.history().chainedCalls.sent(client.toString(), frame);
             toNode.send(() -> {
                 if (nodeEnd != null) {
                     nodeEnd.receive(frame);

@@ -98,11 +98,6 @@ public final class SimulatedClient {
         return answer;
     }
 
-    /** The identity under which the history hears that a named client's call has reached a replica. */
-    public static String identity(String name, long sequence) {
-        return name + "#" + sequence;
-    }
-
     /**
      * Makes a named client's calls as a chain, whose value is the list of theirs. The calls of each stage run side by side.
      * Its waits must share one limit.
@@ -112,6 +107,7 @@ public final class SimulatedClient {
         world.count(process, "chain sent");
         world.note(process, requests);
         History history = cluster.history();
+        history.chainedCalls.made(process.toString(), identities);
         List<Exchange> attempts = IntStream.range(0, requests.size())
                 .mapToObj(i -> history.sent(process.toString(), namespace, identities.get(i), requests.get(i)))
                 .toList();

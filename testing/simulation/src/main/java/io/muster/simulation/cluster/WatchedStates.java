@@ -99,11 +99,9 @@ final class WatchedStates implements GroupState.Factory {
 
     private void reportBeginning(Envelope envelope) {
         CallView call = envelope.call();
-        if (call.kind() == CallHeader.POSITIONAL) {
-            history.began(
-                    call.namespace(),
-                    SimulatedClient.identity(
-                            call.client().toString(), call.position().ordinal()));
+        String identity = call.kind() == CallHeader.POSITIONAL ? history.chainedCalls.identityOf(call) : null;
+        if (identity != null) {
+            history.began(call.namespace(), identity);
         }
     }
 

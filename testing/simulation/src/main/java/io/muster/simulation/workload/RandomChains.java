@@ -99,7 +99,7 @@ final class RandomChains implements Workload {
                 .map(request -> request.isWait() ? request.withWaitLimit(limit) : request)
                 .toList();
         List<String> identities = LongStream.range(nextNumber, nextNumber + calls.size())
-                .mapToObj(number -> SimulatedClient.identity(name, number))
+                .mapToObj(number -> name + "#" + number)
                 .toList();
         nextNumber += calls.size();
         List<List<ModelRequest>> stages = new ArrayList<>();

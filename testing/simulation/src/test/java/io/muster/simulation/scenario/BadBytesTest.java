@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damages real frames and packets and feeds them to whole nodes. -Drounds=N makes it last longer. */
 class BadBytesTest extends Story {
@@ -122,6 +123,28 @@ class BadBytesTest extends Story {
         runRelay(100);
 
         assertThat(statuses).containsExactly(Status.NOT_SENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {CallHeader.NAMED_V1, 32})
+    void aHeaderOfAnEarlierVersionIsRefused(int flags) {
+        Session session = relay.open(new Recorder(), _ -> Role.CLIENT);
+        ByteWriter call = new ByteWriter()
+                .u8(flags)
+                .varint(0)
+                .varint(0)
+                .text("ada")
+                .varint(1)
+                .varint(0);
+        if (flags != CallHeader.NAMED_V1) {
+            call.varint(1).varint(1).varint(0);
+        }
+        Operation.begin(call, "counter", "c", "get");
+        receive(session, HELLO);
+        receive(session, frame(call.toArray()));
+        runRelay(100);
+
+        assertThat(statuses).containsExactly(Status.MALFORMED);
     }
 
     @Test
