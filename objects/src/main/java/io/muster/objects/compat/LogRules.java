@@ -74,6 +74,11 @@ public enum LogRules {
         return this == CURRENT;
     }
 
+    /** Before, {@link OldSizeLimits} held. */
+    public boolean takesLargeValues() {
+        return this == CURRENT;
+    }
+
     public boolean tellsObjectsTheirRoom() {
         return this == CURRENT;
     }

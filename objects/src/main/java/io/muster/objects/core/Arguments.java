@@ -1,5 +1,6 @@
 package io.muster.objects.core;
 
+import io.muster.objects.compat.OldSizeLimits;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.values.ValueKinds;
@@ -20,9 +21,14 @@ public final class Arguments {
 
     private final String method;
     private final ByteReader in;
+    private int maxValueBytes = Canonical.MAX_VALUE_BYTES;
 
     public Arguments(Invocation call) {
         this(call.method(), call.arguments());
+        if (!call.rules().takesLargeValues() && !method.equals(Combiner.METHOD)) {
+            maxValueBytes = OldSizeLimits.MAX_VALUE_BYTES;
+            OldSizeLimits.checkArrays(in);
+        }
     }
 
     public Arguments(String method, ByteReader in) {
@@ -82,7 +88,7 @@ public final class Arguments {
     /** Any value, checked and copied as a result that holds it. Equal values give equal bytes. */
     public byte[] value(String name) {
         peek(name);
-        return Canonical.result(in);
+        return Canonical.result(in, maxValueBytes);
     }
 
     /** As {@link #value}, where null would be taken for the lack of one. */

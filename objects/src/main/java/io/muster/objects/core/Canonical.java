@@ -27,13 +27,12 @@ public final class Canonical {
     private Canonical() {}
 
     /** Reads a value, and returns a successful result that holds it. */
-    static byte[] result(ByteReader in) {
+    static byte[] result(ByteReader in, int maxBytes) {
         // A large value is nearly always the last argument, and already canonical, so it will fill the array exactly.
         ByteWriter out = CommonResults.begin(in.remaining() + (in.remaining() > 1024 ? 0 : 16));
         copy(in, out, 0);
-        if (out.size() > MAX_VALUE_BYTES) {
-            throw new Refusal(
-                    Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + MAX_VALUE_BYTES);
+        if (out.size() > maxBytes) {
+            throw new Refusal(Status.TOO_LARGE, "the value has " + out.size() + " bytes, and the limit is " + maxBytes);
         }
         return out.size() == out.array().length ? out.array() : out.toArray();
     }

@@ -159,6 +159,21 @@ class StoredValuesTest {
         assertThat(map.reserved).isEqualTo(2 * (24 + 8 * 1024));
     }
 
+    @Test
+    void aCallThatOnlyTheLimitsOfVersion2RefusedIsReplayedAsRefused() {
+        int most = 2 << 20;
+        Object tooLong = new SparseDoubles(most + 1, new int[] {0}, new double[] {1});
+        map.rules = LogRules.VERSION_2;
+        map.assertRefused(Status.BAD_ARGUMENT, "at most", "merge", "k", tooLong);
+        map.assertRefused(Status.BAD_ARGUMENT, "at most", "merge-all", Map.of("a", 1, "k", tooLong));
+        map.assertRefused(Status.BAD_ARGUMENT, "at most", "put", "k", List.of("text", new boolean[most + 1]));
+        map.assertRefused(Status.TOO_LARGE, "the limit", "put", "k", new byte[(16 << 20) + (32 << 10)]);
+        assertThat(map.call("merge", "full", new long[most])).isNull();
+
+        map.rules = LogRules.CURRENT;
+        assertThat(map.call("merge", "k", tooLong)).isNull();
+    }
+
     private static void assertHolds(byte[] value, FakeHost host, String write, String read) {
         host.call(write, value);
         host.reload();
