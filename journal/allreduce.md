@@ -39,7 +39,8 @@ that does not is refused, so the job as a whole never ends well with a wrong tot
 - Refusing equal repeats once any party's has differed depends on who comes first, and one rank started with the wrong file would
   bar all later reruns.
 
-So a namespace is a run's identity here, as it is for tasks and named clients.
+So a namespace is a run's identity here, as it is for tasks and named clients. The old total is then not a wrong answer, but the one that
+a rerun is promised.
 
 ### What a trial still found
 

@@ -69,6 +69,18 @@ as long as it stays lapsed. Only the first of its tasks is blamed.
 The set used to keep three sorted indexes, and sorted maps had been most of its time in a profile. Claims and wins now touch only hash tables, and one scan finds what has
 lapsed or is late, when something may be due.
 
+## What cannot be caught sooner
+
+**A refused write** leaves its batch partly applied. To undo that, a group would have to lock keys from staging to applying, against ordinary calls too, or keep old
+values. A trial at staging would miss two batches that race for a new key, overflows and deployed types. And nothing would be gained: the batch's tasks are never
+counted as done, no later write of theirs is made, and the set stays aborted, so its output is as partial as that of any other aborted set.
+
+**A late write** does not exist until it is made. Java's blocking `run` cannot even see a returned future: for `task -> pool.submit(...)` an overload that takes a
+function is ambiguous with one that takes a consumer, and making either the more specific picks it for every lambda. Binding writes to the body's thread would break
+parallel streams and still find the late ones late. Refusing an attempt with no writes would break tasks that write only to a file store. So the aim is that no late write
+goes unheard. Java's abort went through the worker's own client, which is usually closed by then, and the worker could be told "all done" before its abort landed.
+The abort now has a connection of its own, the writer waits for it, and a worker that knows of a lost write fails.
+
 ## Waiting and duplicates
 
 An idle worker is never handed a task, since it may be dead, and each such grant would cost a lease. It is told to

@@ -184,6 +184,16 @@ def test_a_late_write_aborts_a_set_that_is_already_done(client):
         client.tasks("t", 1).wait()
 
 
+def test_a_worker_that_has_lost_a_write_fails_though_its_set_has_ended(client):
+    tasks = iter(client.tasks("t", 1))
+    with next(tasks) as task:
+        pass
+    with pytest.raises(RuntimeError, match="was lost"):
+        task.counter("c").add()
+    with pytest.raises(DidNotHappenError, match=r"ABORTED.*task 0 wrote to c"):
+        next(tasks)
+
+
 def test_a_worker_that_starts_after_its_set_was_deleted_does_not_redo_it(client):
     def work():
         for task in client.tasks("t", 3):

@@ -8,7 +8,7 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.request import Request
-from ._errors import MusterError
+from ._errors import DidNotHappenError, MusterError, Status
 from ._task import FORM, Task
 from ._task_worker import Worker
 from ._typing import TYPE_CHECKING, Any, TypeVar, cast
@@ -39,7 +39,7 @@ class Loop:
         self._renewals.add(worker)
         self._lock = threading.Lock()
         self._current: Task | None = None
-        self._has_aborted = False
+        self._lost_write: str | None = None
 
     def next(self) -> Generator[Request[Any], Any, Task | None]:
         """Returns None when all tasks are done, or the worker has left."""
@@ -48,6 +48,8 @@ class Loop:
         if last is not None and last._state not in ("finished", "failed", "given back"):
             raise RuntimeError(f"the next task was asked for before task {last.index} had ended. {FORM}")
         index = None if last is not None and last._is_last else (yield from self.worker.next_index())
+        if self._lost_write is not None:  # The set may be done before its abort arrives.
+            raise DidNotHappenError(Status.ABORTED, f"the tasks were aborted: {self._lost_write}")
         if index is None:
             return None
         self._current = Task(index, self)
@@ -113,8 +115,8 @@ class Loop:
         import logging
 
         logging.getLogger("muster").error("Aborting the tasks: %s", reason)
-        if not self._has_aborted:
-            self._has_aborted = True
+        if self._lost_write is None:
+            self._lost_write = reason
             with self._session.spare_driver() as driver, suppress(MusterError):
                 driver.run(self.worker.abort(reason))
 

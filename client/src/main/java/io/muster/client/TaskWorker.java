@@ -24,6 +24,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -51,7 +52,7 @@ final class TaskWorker {
     private final TaskLoop loop;
     private final TaskHistory.Trail trail;
     private final AtomicBoolean stopped = new AtomicBoolean();
-    private final AtomicBoolean lostAWrite = new AtomicBoolean();
+    private final AtomicReference<@Nullable String> lostWrite = new AtomicReference<>();
 
     private long @Nullable [] hint;
     private boolean proven;
@@ -185,8 +186,8 @@ final class TaskWorker {
     /** The task counts without that write, and an exception in a pool's thread is easily overlooked. */
     private void onLostWrite(String problem) {
         System.getLogger(Muster.class.getName()).log(System.Logger.Level.ERROR, "Aborting " + name + ": " + problem);
-        if (!lostAWrite.getAndSet(true)) {
-            caller.engine().submit(request(Kind.CHANGE, "abort", shortened(problem), true));
+        if (lostWrite.compareAndSet(null, problem)) {
+            caller.engine().submitApart(request(Kind.CHANGE, "abort", shortened(problem), true));
         }
     }
 
@@ -227,7 +228,16 @@ final class TaskWorker {
     private CompletableFuture<@Nullable Task> next() {
         Task ended = current;
         current = null;
-        return ended == null ? begin() : finish(ended);
+        return (ended == null ? begin() : finish(ended)).thenApply(this::unlessAWriteWasLost);
+    }
+
+    /** The set may be done before its abort arrives. */
+    private @Nullable Task unlessAWriteWasLost(@Nullable Task next) {
+        String problem = lostWrite.get();
+        if (problem != null) {
+            throw new DidNotHappenException(Status.ABORTED, "the tasks were aborted: " + problem);
+        }
+        return next;
     }
 
     private CompletableFuture<@Nullable Task> begin() {

@@ -93,15 +93,30 @@ class TasksTest {
     }
 
     @Test
-    void aWriteAfterTheWorkHasReturnedAbortsTheSet() {
+    void aWriteAfterTheWorkHasReturnedAbortsTheSetThoughItsClientIsClosed() {
         List<Task> leaked = new ArrayList<>();
         run(leaked::add);
         sent(1).get(0).answer(null);
+        ada.close();
 
         assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("was lost");
-        assertThat(sent(1).get(0).call().operation())
+        Received abort = sent(1).get(0);
+        assertThat(abort.call().operation())
                 .startsWith("tasks t abort [task 2 wrote to c")
                 .endsWith("true]");
+        abort.answer(0);
+        assertThat(cluster.connections).allMatch(connection -> connection.closed);
+    }
+
+    @Test
+    void aWorkerThatHasLostAWriteFailsThoughItsSetEndsBeforeTheAbort() {
+        List<Task> leaked = new ArrayList<>();
+        CompletableFuture<Void> run = run(leaked::add);
+        Received finish = sent(1).get(0);
+        assertThatThrownBy(() -> leaked.get(0).counter("c").add(1)).hasMessageContaining("was lost");
+        finish.answer(null);
+
+        assertThatThrownBy(run::join).hasMessageContaining("was lost");
     }
 
     @Test

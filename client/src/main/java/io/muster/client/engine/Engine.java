@@ -115,6 +115,19 @@ public final class Engine {
         }
     }
 
+    /** Makes a request on a connection of its own, as this client may be closed. Waits for it if this thread may. */
+    public void submitApart(Request<?> request) {
+        Engine spare = new Engine(settings, environment.another());
+        spare.submit(request);
+        CompletableFuture<?> ended = request.handle((result, failure) -> {
+            spare.close();
+            return spare;
+        });
+        if (environment.mayBlock()) {
+            ended.join();
+        }
+    }
+
     int clientNameBytes() {
         return tracker.program.name().length;
     }

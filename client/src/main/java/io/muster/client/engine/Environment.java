@@ -34,6 +34,11 @@ public interface Environment {
                 .execute(action);
     }
 
+    /** The surroundings of one more client like this one. */
+    default Environment another() {
+        return this;
+    }
+
     /** Asked once. Clients in one process share theirs. */
     default Suspects suspects() {
         return new Suspects();

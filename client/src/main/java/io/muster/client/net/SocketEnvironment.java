@@ -58,6 +58,11 @@ public final class SocketEnvironment implements Environment {
     }
 
     @Override
+    public Environment another() {
+        return new SocketEnvironment(List.of(), tls, names);
+    }
+
+    @Override
     public Suspects suspects() {
         return SUSPECTS;
     }

@@ -197,6 +197,28 @@ class TaskStoriesTest extends CombiningStory {
     }
 
     @Test
+    void aTaskThatARefusedWriteCutShortIsNeverReportedDone() {
+        Answer waiter = raw(clientOnlyOf(c), "await", 2);
+        List<Answer> runs = new ArrayList<>();
+        for (int worker = 0; worker < 2; worker++) {
+            runs.add(work(clientOnlyOf(b), 2, task -> {
+                task.map(SUM).merge("k", 1);
+                task.call("value", ON_B, task.index() == 0 ? "set" : "no-such-method", 1);
+                task.queue("ready").put(task.index());
+            }));
+        }
+        assertThat(resultOf(waiter).status()).isEqualTo(Status.ABORTED);
+        assertThat(runs).allMatch(run -> resultOf(run).status() == Status.ABORTED);
+        world.runFor(5 * SECOND);
+
+        assertThat(sum()).as("both tasks' first writes").isEqualTo(2L);
+        assertThat(read("queue", "ready", "size").value()).isIn(0L, 1L);
+        assertThat(read("queue", "ready", "peek").value()).isNotEqualTo(1L);
+        assertThat(resultOf(raw(clientOnlyOf(c), "await", 2)).status()).isEqualTo(Status.ABORTED);
+        assertThat(resultOf(work(clientOnlyOf(c), 2, task -> {})).status()).isEqualTo(Status.ABORTED);
+    }
+
+    @Test
     void aLargeAttemptsPartsGoThroughAnyNodesAndALateCopyOfOneIsDiscarded() {
         SimulatedClient first = clientOnlyOf(b);
         SimulatedClient second = clientOnlyOf(c);
