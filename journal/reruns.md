@@ -64,6 +64,9 @@ to an object and also reads it is refused even if it is in step. Of 24 workers l
 checkpoints and rerun with 0 to 5 reads first, 3 finished, 21 were refused, and none ran a call twice. Three of the 21
 were in step.
 
+That is now over: such a worker is refused at its first call, and the old number has left the header. The new header has a kind of its own, since
+logs of version 2 hold the old one. A client that resumes from a checkpoint of version 1 sends the floor 0, which groups refuse.
+
 ## Leases
 
 | A replayed `acquire` whose lease is gone | What breaks it |
@@ -102,6 +105,9 @@ A wait's limit is not part of its identity, since callers compute limits from th
 answered with the first run's timeout. It now goes on as a loop would, at the next position. Its later reads must not be the first
 run's either. Letting every wait mark all later reads would have undone the rule that a rerun may skip waits, so only the
 two rare events do: this one, and leaving a set of tasks unfinished.
+
+A chain with no limit goes on in the same way, from its wait. A rerun that has a limit still meets the recorded one: the first run or a twin may have
+acted on it, in groups that the wait's own cannot see.
 
 ## Waits that were given up
 

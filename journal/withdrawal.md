@@ -51,3 +51,11 @@ socket, so an item that had lain there for two minutes was dropped, and the grou
 The rule is now that `close` either holds nothing or raises. We kept the two seconds for withdrawals, but an item in hand gets a
 call's whole deadline, since nothing else can recover it. A named client's item is not put back: it is in a record, and a rerun or a twin
 would get it a second time. Nor is its lease released, as a twin may be inside the lock.
+
+A fault run then lost 34 items behind a `close` that raised. Two seconds did not cover an outage, and a take whose reply is lost is as
+unrecoverable as an item in hand. So any unnamed take or acquire now gets the whole deadline, and an item that cannot be put back comes with
+the error. Having the queue take back an item that nobody acknowledged was rejected: a client that got it and died would look the same, and the
+item would be delivered twice.
+
+A rerun's `reacquire` can be granted just before its withdrawal arrives. `close` said nothing of that permit, and now reports it like any
+named `acquire` that was served. A repeat of the call also waits for the withdrawal's answer, or a late copy could take the lease after its release.

@@ -192,12 +192,15 @@ def test_a_party_whose_chain_reached_its_wait_limit_goes_on_from_that_wait(run, 
         with worker.chain() as chain:
             chain.counter("sum").add(5)
             chain.barrier("step", 2).wait_as(0, 0)
-            chain.counter("sum").add()
+            total = chain.counter("sum").add()
+        return total.result()
 
-    for first_run in (True, False):
+    for _run in range(2):
         with muster.Client(namespace=run, name="bob") as bob:
             with fails_with(ChainBrokenError, Status.WAIT_LIMIT):
-                whole(bob.with_wait_limit(0.01) if first_run else bob)
+                whole(bob.with_wait_limit(0.01))
             client.barrier("step", 2).wait_as(1, 0)
             assert rest(bob) == 6
+    with muster.Client(namespace=run, name="bob") as bob:
+        assert whole(bob) == 6  # With no limit, it goes on as the other runs did.
     assert client.counter("sum").get() == 6

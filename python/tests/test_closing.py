@@ -1,6 +1,7 @@
 import asyncio
 import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -143,8 +144,31 @@ def test_a_named_client_says_that_an_item_is_left_for_its_rerun(run, client):
         assert rerun.queue("kept").take() == "job"
 
 
-def test_a_give_back_that_fails_is_reported_and_hides_no_other_error(run, proxy, caplog):
+def test_an_item_whose_reply_was_lost_is_put_back_after_an_outage(run, client, proxy):
     hasty = muster.Client(proxy.address, namespace=run, nodes="only-given")
+    give_up_a_take(hasty, "outage")
+    eventually(lambda: has_waiter(client, "outage"))
+    proxy.lose_replies = True
+    client.queue("outage").put("job")
+    threading.Timer(3, proxy.cut).start()
+    hasty.close()
+    assert client.queue("outage").poll() == "job"
+
+
+def test_an_item_that_cannot_be_put_back_is_handed_to_the_closer(run, client):
+    hasty = muster.Client(namespace=run)
+    give_up_a_take(hasty, "replaced")
+    eventually(lambda: has_waiter(client, "replaced"))
+    client.queue("replaced").put(["job", 1])
+    client.queue("replaced").delete()
+    client.counter("replaced").add()
+    with pytest.raises(muster.OutcomeUnknownError) as raised:
+        hasty.close()
+    assert raised.value.items == (["job", 1],)
+
+
+def test_a_give_back_that_fails_is_reported_and_hides_no_other_error(run, proxy, caplog):
+    hasty = muster.Client(proxy.address, namespace=run, nodes="only-given", deadline=2)
     give_up_a_take(hasty)
     proxy.lose_replies = True
     with pytest.raises(KeyError), hasty:

@@ -14,6 +14,7 @@ from muster._wire.primitives import MalformedError, Reader, varint
 
 TRACES = [part.strip().splitlines() for part in (ROOT / "docs/protocol-traces.txt").read_text().split("\ntrace ")[1:]]
 WELCOME = json.loads((ROOT / "docs/protocol-vectors.json").read_text(encoding="utf-8"))["welcome"]
+NO_TIME = 1 << 62
 
 
 class ScriptedNode:
@@ -43,7 +44,7 @@ class ScriptedNode:
                     kind, request_id = reader.byte(), reader.varint()
                     body = frame[1 + len(varint(request_id)) :]
                     calls = sections(body) if kind == frames.CHAIN else [body]
-                    self.calls += [(channel, request_id, describe(Reader(call))) for call in calls]
+                    self.calls += [(channel, request_id, *describe(Reader(call))) for call in calls]
 
 
 class ScriptedClient(BaseClient):
@@ -61,7 +62,7 @@ def sections(data):
 
 def describe(call):
     flags, _namespace, _limit = call.byte(), call.varint(), call.varint()
-    identity = "unrecorded"
+    identity, stamp = "unrecorded", None
     if flags & frames.POSITIONAL == frames.POSITIONAL:
         name = call.text()
         sequence, above_floor, count, repeat = (call.varint() for _ in range(4))
@@ -69,13 +70,13 @@ def describe(call):
         identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
     elif flags & frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
-        call.varint(), call.varint(), call.raw(4)
+        _above_floor, stamp, _nonce = call.varint(), call.varint(), call.raw(4)
     words = [identity + ("*" if flags & frames.RETRY else ""), call.text(), call.text(), call.text()]
     try:
         while True:
             words.append(spell(values.read(call, None)))
     except MalformedError:
-        return " ".join(words)
+        return " ".join(words), stamp
 
 
 def spell(value):
@@ -92,13 +93,13 @@ def value_of(word):
 def request(client, verb, words):
     if verb in ("checkpoint", "resume"):
         return client.checkpoint(b"state") if verb == "checkpoint" else client.resume()
+    if words[0].isdigit():
+        return request(client.with_wait_limit(int(words[0]) / 1000), verb, words[1:])
     if verb == "chain":
         links = Links(client._options)
         for link in " ".join(words).split(" ; "):
             request(Chain(links, client._options), "call", link.split())
         return client._session.run(links.as_request())
-    if words[0].isdigit():
-        return request(client.with_wait_limit(int(words[0]) / 1000), verb, words[1:])
     return getattr(client.object(*words[:2]), verb)(words[2], *map(value_of, words[3:]))
 
 
@@ -114,7 +115,8 @@ def outcome_of(made):
 
 def reply(channel, request_id, status, word):
     body = word.encode() if status else values.encode([value_of(part) for part in word.split("@")])
-    channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(0) + bytes([status]) + body), 0)
+    time = NO_TIME if word == "timeless" else 0
+    channel.received(frames.frame(frames.REPLY, varint(request_id) + varint(time) + bytes([status]) + body), 0)
 
 
 @pytest.mark.parametrize("trace", TRACES, ids=lambda trace: trace[0])
@@ -132,6 +134,11 @@ def test_the_client_follows(trace, monkeypatch):
             node.engine.home.failed(node.connections[-1], "connection reset", 0)
         elif first == "close":
             node.engine.begin_closing(0)
+        elif first == "closed":
+            assert node.engine.refusal is not None
+            assert ("owing" if node.engine.left_over else "clean") == second
+        elif first == "stamp":
+            assert ("none" if named[second][3] == NO_TIME else "known") == rest[0], line
         elif first == "quiet":
             assert not node.calls
         elif first == "sent":

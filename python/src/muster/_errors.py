@@ -76,3 +76,6 @@ class OutcomeUnknownError(MusterError):
 
     A named client finds out by making the same call again, and so does any client whose call was a wait.
     """
+
+    #: From `close`: the queue items in its hands that it may have failed to put back.
+    items: tuple[object, ...] = ()

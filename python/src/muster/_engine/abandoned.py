@@ -42,9 +42,9 @@ class AbandonedWaits:
             if call.object_name == deletion.object_name and call.request_id < deletion.request_id:
                 self._remove(call)
 
-    def give_back(self) -> list[Call]:
-        """Forgets the waits that have results, and returns the calls that give back what they took."""
-        undoing = []
+    def give_back(self) -> dict[Call, list[object]]:
+        """Forgets the waits that have results. Returns the calls that give back what they took, and their items."""
+        undoing = {}
         for call in [call for waits in self._by_operation.values() for call in waits]:
             if call.result is not None:
                 self._remove(call)
@@ -52,7 +52,8 @@ class AbandonedWaits:
                     target, _ = frames.split(call.operation)
                     method = "release" if call.effect == "acquire" else "put"
                     operation = frames.operation(target, method, (call.result.value,))
-                    undoing.append(Call("generated", Request("change", Options(), operation)))
+                    items = [call.result.value] if method == "put" else []
+                    undoing[Call("generated", Request("change", Options(), operation))] = items
         return undoing
 
     def _remove(self, call: Call) -> None:

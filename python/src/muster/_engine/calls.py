@@ -63,7 +63,7 @@ class Call:
     id: GeneratedId | None = None
     stamp = 0
     nonce = b""
-    #: In program order: where the call, or each of its chain, stands.
+    #: In program order: where the call, or each of its chain that was still to be made, stands.
     positions: tuple[bytes, ...] = ()
     #: Whether a later request than the one that began it has taken it over.
     resumed = False
@@ -88,7 +88,9 @@ class Call:
         self.effect = request.effect
         #: A chain is one call with several positions. It is always sent without the operations that have succeeded.
         self.links = request.links
-        self.progress = ChainProgress([link.beside_next for link in self.links]) if self.links else None
+        self.progress = request.progress
+        if self.links and self.progress is None:
+            self.progress = ChainProgress([link.beside_next for link in self.links])
         #: It is held until these are settled, and holds back its followers in turn.
         self.prerequisites: list[Call] = []
         self.followers: list[Call] = []
@@ -156,7 +158,7 @@ class Call:
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
         elif self.positions:
-            flags, identity = frames.POSITIONAL, client_name + self.positions[place]
+            flags, identity = frames.POSITIONAL, client_name + self.positions[place - len(self.links)]
         elif self.step is not None:
             flags, identity = frames.STEP, client_name + self.step
         else:

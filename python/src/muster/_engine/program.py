@@ -14,7 +14,7 @@ from .request import ENTERED_LOOPS, Request
 
 #: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
 _HEADER_BYTES = 48
-#: Added to the floor that a checkpoint stores. One without it is from version 1, and gives the floor 0, which groups refuse.
+#: Added to the floor that a checkpoint stores. Version 1's lack it, and give the floor 0, which groups refuse.
 _POSITIONAL = 1 << 62
 #: Of all clients.
 _OPEN_LOOPS: set[object] = set()
@@ -184,7 +184,8 @@ class ProgramOrder:
             self._prerequisites.add(call, [(request.object_name, 0)])
 
     def _fresh(self, request: Request[Any]) -> Call:
-        parts = request.links or (request,)
+        done = 0 if request.progress is None else len(request.progress.results)
+        parts = request.links[done:] or (request,)
         for part in parts:
             # Nothing tells whether those changes were a first attempt, which is now repeated, or were setting up.
             if part.object_name in (self._changed_before_resume or ()) and part.effect not in READS:

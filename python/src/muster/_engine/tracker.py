@@ -62,8 +62,8 @@ class RequestTracker:
     def answered(self, call: Call, result: Result) -> None:
         if call.withdrawing:
             self._withdrawal_answered(call, result)
-        elif result.status is Status.WITHDRAWN and call.is_named():
-            self._calls.hold(call)  # Another run of this named client has closed. The call is this one's to make again.
+        elif result.status and call.is_named() and self._must_ask_again(call, result):
+            self._calls.hold(call)
             self._calls.release(call)
         elif call.confirms is not None:
             self._confirmed(call, *call.confirms, result)
@@ -132,6 +132,16 @@ class RequestTracker:
         request.finish(value, error)
         self.finished.append(request)
 
+    def _must_ask_again(self, call: Call, result: Result) -> bool:
+        """Another run may have withdrawn the call as it closed.
+
+        And an earlier copy's `reacquire` must have ended before the next begins, or it could take the lease again after
+        the caller has released it.
+        """
+        if result.status is Status.CONFIRM:
+            return self.closing.is_withdrawing_question_of(call)
+        return result.status is Status.WITHDRAWN
+
     def _withdrawal_answered(self, call: Call, result: Result) -> None:
         """The result may be the call's own, if that came first. A named call's withdrawal binds no other run."""
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
@@ -157,7 +167,7 @@ class RequestTracker:
             self._calls.release(call)
 
     def _wait_again(self, call: Call, request: Request[Any], result: Result) -> None:
-        """A named client's call keeps its recorded outcome, so the request moves on to the next position."""
+        """A named client's call keeps its recorded outcome, so the rest of the request moves on to new positions."""
         if call.identity == "generated":
             self._restart(call)
             return
@@ -264,7 +274,7 @@ class RequestTracker:
 
 def _waits_on(call: Call, request: Request[Any]) -> bool:
     """Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh."""
-    return request.wait_limit_at == NEVER and not call.links and call.identity in ("generated", "program order")
+    return request.wait_limit_at == NEVER and call.identity in ("generated", "program order")
 
 
 def _failure(call: Call, result: Result) -> MusterError:

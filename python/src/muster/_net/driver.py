@@ -139,10 +139,8 @@ def _withdraw_abandoned_waits() -> None:
     """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
     for driver in list(_drivers):
         engine = driver.engine
-        owes = (
-            engine.tracker.abandoned or engine.tracker.closing.left_waiting or engine.is_closing() or engine.left_over
-        )
-        if driver.pid == os.getpid() and owes:
+        owes = engine.tracker.abandoned or engine.tracker.closing.left_waiting or engine.tracker.closing.questions
+        if driver.pid == os.getpid() and (owes or engine.is_closing() or engine.left_over):
             try:
                 driver.close()
             except MusterError as failure:

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.Status;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClosingTest {
@@ -92,6 +93,28 @@ class ClosingTest {
         assertThat(cluster.reported).isEmpty();
         put.refuse(Status.NO_ROOM);
         assertThat(cluster.reported).singleElement().asString().contains("jobs", "may be lost");
+        assertThat(((OutcomeUnknownException) cluster.reported.get(0)).items()).containsExactly("job");
+    }
+
+    @Test
+    void anItemWhoseReplyWasLostIsPutBackAfterAnOutage() {
+        var take = muster.queue("jobs").takeAsync();
+        Received original = cluster.next();
+        take.cancel(false);
+        cluster.down.addAll(List.of("a:1", "b:1", "c:1"));
+        original.connection().breakOff();
+        muster.close();
+        cluster.run(10_000);
+        cluster.down.clear();
+        for (int before = cluster.connections.size(); cluster.connections.size() == before; ) {
+            cluster.run(10);
+        }
+
+        cluster.next().answer("job");
+        Received put = cluster.next();
+        assertThat(put.call().operation()).isEqualTo("queue jobs put [job]");
+        put.answer(1);
+        assertThat(cluster.reported).isEmpty();
     }
 
     @Test
@@ -100,7 +123,7 @@ class ClosingTest {
         cluster.next();
         take.cancel(false);
         muster.close();
-        cluster.run(2000);
+        cluster.run(30_000);
         assertThat(cluster.reported).singleElement().asString().contains("could not be withdrawn");
     }
 
@@ -109,7 +132,7 @@ class ClosingTest {
         var take = muster.queue("jobs").takeAsync();
         cluster.next();
         muster.close();
-        cluster.run(2000);
+        cluster.run(30_000);
         assertUnknown(take, Status.NO_ANSWER);
         assertThat(cluster.connections).allMatch(connection -> connection.closed);
     }

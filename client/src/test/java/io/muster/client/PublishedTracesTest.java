@@ -64,6 +64,14 @@ class PublishedTracesTest {
             case "break" ->
                 cluster.connections.get(cluster.connections.size() - 1).breakOff();
             case "close" -> muster.close();
+            case "closed" -> {
+                assertThat(cluster.connections).allMatch(connection -> connection.closed);
+                assertThat(cluster.reported.isEmpty() ? "clean" : "owing").isEqualTo(words.get(1));
+            }
+            case "stamp" ->
+                assertThat(sent.get(words.get(1)).call().view().stamp() == CallHeader.NO_TIME ? "none" : "known")
+                        .as(line)
+                        .isEqualTo(rest.get(0));
             case "quiet" -> cluster.assertNothingSent();
             case "sent" -> {
                 sent.put(words.get(1), cluster.next());
@@ -81,7 +89,7 @@ class PublishedTracesTest {
     }
 
     private static CompletableFuture<?> request(Muster client, String verb, List<String> words) {
-        if (verb.equals("wait") && value(words.get(0)) instanceof Long limit) {
+        if (!words.isEmpty() && value(words.get(0)) instanceof Long limit) {
             return request(client.withWaitLimit(Duration.ofMillis(limit)), verb, words.subList(1, words.size()));
         }
         Object[] arguments =
@@ -111,7 +119,8 @@ class PublishedTracesTest {
         } else if (status == Status.OK) {
             call.answer(word.equals("null") ? null : value(word));
         } else {
-            call.connection().deliver(NodeFrames.reply(call.call(), 0, status.result(word)));
+            long time = word.equals("timeless") ? CallHeader.NO_TIME : 0;
+            call.connection().deliver(NodeFrames.reply(call.call(), time, status.result(word)));
         }
     }
 

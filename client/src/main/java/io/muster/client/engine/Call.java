@@ -69,7 +69,7 @@ final class Call {
     private long stamp;
     private int nonce;
 
-    /** In program order: where the call, or each of its chain, stands. */
+    /** In program order: where the call, or each of its chain that was still to be made, stands. */
     List<Position> positions = List.of();
 
     /** It is held until these are settled, and holds back its followers in turn. */
@@ -198,7 +198,8 @@ final class Call {
                     out, flags | CallHeader.NONCE, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
             out.i32(nonce);
         } else if (identity == Identity.PROGRAM_ORDER) {
-            CallHeader.positional(out, flags, namespace, limit, program.name(), positions.get(placeInChain));
+            Position position = positions.get(placeInChain - (payload.length() - positions.size()));
+            CallHeader.positional(out, flags, namespace, limit, program.name(), position);
         } else if (step != null) {
             CallHeader.step(out, flags, namespace, limit, program.name(), step);
         } else {

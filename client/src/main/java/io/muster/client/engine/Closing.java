@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees that a client which closes keeps nothing from others, or else says what it may have kept. */
 final class Closing {
-    /** Enough for a failover. After it, an unnamed client's waits lapse by themselves. */
+    /** Enough for a failover. What a named client's call has taken is kept for its rerun. */
     private static final long WITHDRAWAL_LIMIT = 2 * SECONDS;
 
     private final Calls calls;
@@ -27,9 +27,14 @@ final class Closing {
     /** Named calls whose callers gave up, and which may still wait in their objects. */
     private final Map<Object, Call> leftWaiting = new LinkedHashMap<>();
 
+    /** Each {@code reacquire} that was withdrawn, which may have been granted first, and the place of its named call. */
+    private final Map<Call, Object> questions = new LinkedHashMap<>();
+
     private final Set<Call> givingBack = new HashSet<>();
     private final List<String> leftovers = new ArrayList<>();
+    private final List<Object> items = new ArrayList<>();
     private long beganAt = NEVER;
+    private boolean mayLoseSomething;
 
     Closing(Calls calls, AbandonedWaits abandoned, long deadline) {
         this.calls = calls;
@@ -41,16 +46,24 @@ final class Closing {
         return beganAt != NEVER;
     }
 
-    /** When to stop trying. What is in the client's hands is lost then, so that gets as long as any call. */
+    /** When to stop trying. What an unnamed call has taken is lost then, so that gets as long as any call. */
     long limit() {
-        return hasBegun() ? beganAt + Math.max(WITHDRAWAL_LIMIT, givingBack.isEmpty() ? 0 : deadline) : NEVER;
+        return hasBegun() ? beganAt + Math.max(WITHDRAWAL_LIMIT, mayLoseSomething ? deadline : 0) : NEVER;
     }
 
     /** A call that is being confirmed has had its answer. Only its question may still wait. */
     void gaveUp(Call call) {
         if (call.isNamed() && call.confirmation == null && call.mayTake()) {
             leftWaiting.put(call.place(), call);
+        } else if (call.confirmation != null && call.confirmation.question.mayTake()) {
+            questions.put(call.confirmation.question, call.place());
         }
+    }
+
+    boolean isWithdrawingQuestionOf(Call call) {
+        return questions.entrySet().stream()
+                .anyMatch(asked ->
+                        asked.getKey().result == null && asked.getValue().equals(call.place()));
     }
 
     /** Ends every call but those that could yet take something, which are withdrawn. */
@@ -67,6 +80,7 @@ final class Closing {
                 calls.add(call);
             }
             if (call.mayTake()) {
+                mayLoseSomething |= !call.isNamed();
                 calls.withdraw(call);
             } else {
                 calls.remove(call);
@@ -79,6 +93,7 @@ final class Closing {
     void giveBack() {
         if (hasBegun()) {
             for (Call call : abandoned.giveBack()) {
+                mayLoseSomething = true;
                 givingBack.add(call);
                 calls.add(call);
             }
@@ -88,13 +103,14 @@ final class Closing {
     void answered(Call call, Result result) {
         Status status = result.status();
         if (call.request != null) {
-            if (!leftWaiting.isEmpty() && call.isNamed() && result.settles(call)) {
+            if (!(leftWaiting.isEmpty() && questions.isEmpty()) && call.isNamed() && result.settles(call)) {
                 leftWaiting.remove(call.place());
+                questions.values().removeIf(call.place()::equals);
             }
         } else if (hasBegun() && status != Status.DROPPED && status != Status.NO_NAMESPACE) {
             if (givingBack.remove(call)) {
                 if (status != Status.OK) {
-                    leftovers.add(notGivenBack(call, result.message()));
+                    notGivenBack(call, result.message());
                 }
             } else if (call.payload.current().takes()) {
                 withdrawalAnswered(call, result);
@@ -105,35 +121,48 @@ final class Closing {
     /** What the closer must be told, once nothing more will be sent. */
     @Nullable
     MusterException failure(String why) {
-        List<String> all = new ArrayList<>(leftovers);
-        for (Call call : calls.all()) {
-            if (givingBack.contains(call)) {
-                all.add(notGivenBack(call, why));
-            } else if (call.request == null && call.mayTake()) {
-                all.add(notWithdrawn(call, why));
+        for (Call question : questions.keySet()) {
+            if (question.result != null && question.result.status() == Status.OK) {
+                keptForRerun(question);
             }
         }
-        return all.isEmpty()
+        for (Call call : calls.all()) {
+            if (givingBack.contains(call)) {
+                notGivenBack(call, why);
+            } else if (call.request == null && call.mayTake()) {
+                notWithdrawn(call, why);
+            }
+        }
+        return leftovers.isEmpty()
                 ? null
-                : new OutcomeUnknownException(Status.NO_ANSWER, "the client is closed, but " + String.join("; ", all));
+                : new OutcomeUnknownException(
+                        Status.NO_ANSWER, "the client is closed, but " + String.join("; ", leftovers), items);
     }
 
     /** What a named call took is in its record, where another run may have found it already. */
     private void withdrawalAnswered(Call call, Result result) {
         if (call.isNamed() && (result.status() == Status.OK || result.status() == Status.CONFIRM)) {
-            leftovers.add(call.payload.describe() + " was served after its caller gave up, "
-                    + "and only a rerun under this name gets what it took");
+            keptForRerun(call);
         } else if (result.status().outcome() == Status.Outcome.UNKNOWN || result.mayBeRelays()) {
-            leftovers.add(notWithdrawn(call, result.message()));
+            notWithdrawn(call, result.message());
         }
     }
 
-    private static String notGivenBack(Call call, String why) {
-        return "what it took for a caller that had given up may be lost, as " + call.payload.describe() + " failed ("
-                + why + ")";
+    private void keptForRerun(Call call) {
+        leftovers.add(call.payload.describe() + " was served after its caller gave up, "
+                + "and only a rerun under this name gets what it took");
     }
 
-    private static String notWithdrawn(Call call, String why) {
-        return call.payload.describe() + " could not be withdrawn, and may take or have taken something (" + why + ")";
+    private void notGivenBack(Call call, String why) {
+        leftovers.add("what it took for a caller that had given up may be lost, as " + call.payload.describe()
+                + " failed (" + why + ")");
+        if (!call.effect().actsOnLease()) {
+            items.addAll(Operations.argumentsOf(call.payload.current().bytes()));
+        }
+    }
+
+    private void notWithdrawn(Call call, String why) {
+        leftovers.add(call.payload.describe() + " could not be withdrawn, and may take or have taken something (" + why
+                + ")");
     }
 }

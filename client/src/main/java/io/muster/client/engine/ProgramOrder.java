@@ -208,6 +208,8 @@ final class ProgramOrder {
         call.sequence = ++callsMade;
         call.positions = new ArrayList<>(call.payload.length());
         List<Request<?>> parts = request.parts();
+        int done = call.payload.doneCount();
+        parts = done == 0 ? parts : parts.subList(done, parts.size());
         for (int i = 0; i < parts.size(); i++) {
             call.positions.add(positions.take(parts.get(i)));
         }

@@ -58,8 +58,8 @@ final class RequestTracker {
     void answered(Call call, Result result) {
         if (call.withdrawing) {
             withdrawalAnswered(call, result);
-        } else if (result.status() == Status.WITHDRAWN && call.isNamed()) {
-            calls.hold(call); // Another run of this named client has closed. The call is this one's to make again.
+        } else if (call.isNamed() && mustAskAgain(call, result)) {
+            calls.hold(call);
             calls.release(call);
         } else if (call.confirmation != null) {
             confirmed(call.confirmation, result);
@@ -154,6 +154,15 @@ final class RequestTracker {
         return taken;
     }
 
+    /**
+     * Another run may have withdrawn the call as it closed. And an earlier copy's {@code reacquire} must have ended before
+     * the next begins, or it could take the lease again after the caller has released it.
+     */
+    private boolean mustAskAgain(Call call, Result result) {
+        return result.status() == Status.WITHDRAWN
+                || (result.status() == Status.CONFIRM && closing.isWithdrawingQuestionOf(call));
+    }
+
     /** The result may be the call's own, if that came first. A named call's withdrawal binds no other run. */
     private void withdrawalAnswered(Call call, Result result) {
         call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
@@ -185,11 +194,10 @@ final class RequestTracker {
     /** Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh. */
     private static boolean waitsOn(Call call, Request<?> request) {
         return request.waitLimitAt == NEVER
-                && call.payload instanceof SingleOperation
                 && (call.identity == Identity.GENERATED || call.identity == Identity.PROGRAM_ORDER);
     }
 
-    /** A named client's call keeps its recorded outcome, so the request moves on to the next position. */
+    /** A named client's call keeps its recorded outcome, so what is left of the request moves on to the next positions. */
     private void waitAgain(Call call, Request<?> request, Result result) {
         if (call.identity == Identity.GENERATED) {
             restart(call);
@@ -198,6 +206,7 @@ final class RequestTracker {
         request.detachFrom(call);
         end(call, result);
         program.diverged(call.payload.current().bytes());
+        request.payload = call.payload; // It holds the results of a chain so far.
         try {
             Call next = start(request, Identity.PROGRAM_ORDER);
             next.request = request;
