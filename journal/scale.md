@@ -205,6 +205,47 @@ earlier versions, and there was time for only one run of each, on JVMs a minute 
   or Muster stalled is not known.
 - **Evenly spread calls** did as well for each node at 170 nodes (1,100 a second) as at 48 equally cold ones (990), and 620 at 850. The 48 reached 1,570 once warm.
 
+## Keeping a slow primary's load down
+
+Commit `353d4414` answered that collapse with four changes, which were measured only together.
+
+- A junction sends a primary no more totals until it has a receipt for the last, so they are added up however far apart the nodes finish.
+- Totals that are sent again are added up too. Before, each went alone to the primary.
+- A spoiled sum sends apart only the parts that may be at fault, and a part whose members have all run is not sent again.
+- Questions, probes and resets wait longer as the grid widens beyond eight.
+
+On 400 one-core nodes, the worst wait in a round of 64 KiB went from 14 s with 58 elections to 1.5 s with none. The logs are lost, so the
+round's median, the number of workers and the number of runs are not known. 850 nodes were not tried again.
+
+## A round's timeline on 48 nodes
+
+Each node printed when, after its release, it saw each step of a round, while settings changed every 2 or 3 s within one run. A row is the median of
+about 40 rounds (65 at 4 KiB) of the slowest node's time, in ms. The floor took 164 ms at 64 KiB and 36 at 4 KiB, and its small allreduce 24.
+
+| | Read answered | Last claim | Last total sent | Until all are answered | Until release | Round |
+|---|---|---|---|---|---|---|
+| **64 KiB of doubles**, as it was | 35 | 129 | 191 | +69 | +6 | 269 |
+| Primaries do not wait for the fleet | 35 | 125 | 185 | **+48** | +8 | **246** |
+| They wait through a lull of a 16th of a round | 32 | 124 | 184 | +61 | +8 | 252 |
+| Of a 64th | 33 | 128 | 197 | +57 | +7 | 264 |
+| No wait, and totals go ahead when a quarter are away | 34 | 130 | 207 | +39 | +7 | 260 |
+| A 64th, no pacing | 34 | 127 | 199 | +50 | +8 | 264 |
+| A 64th, always junctions | 41 | 137 | 192 | +82 | +9 | 282 |
+| **4 KiB of longs**, as it was | 20 | 32 | 58 | +15 | +9 | 83 |
+| Junctions ask for no receipts | 19 | 30 | 55 | +16 | +9 | **81** |
+| No pacing; and no receipts | 18; 19 | 33; 33 | 60; 56 | +17; +16 | +8; +9 | 85; 81 |
+| No junctions; and no pacing | 21; 15 | 32; 31 | 61; 66 | +18; +19 | +9; +7 | 88; 94 |
+| Totals go ahead | 20 | 34 | 58 | +14 | +9 | 82 |
+| Replies skip the junction | 21 | 31 | 57 | +16 | +10 | 86 |
+
+**Why large rounds had become slower than the release.** A primary held large totals until it had counted the whole fleet, or else for a lull. On
+three nodes the count always ends the wait. Among 48, most maps get nothing from some node, so the lull ended it, after the slowest node's total. A map
+that happened to hear from all waited a quarter of the next round. That is 21 ms, or a twelfth. Now a primary waits only if it counted everyone
+in 31 of the last 32 rounds, as a hot map and an allreduce do. Receipts are now only for clusters of over 100 nodes, for a gain near the noise.
+
+**Our guess had been wrong:** that uploads and totals no longer overlapped. Making them overlap shortens the tail by 9 ms and delays the
+uploads by 22, since they share the slowest machine's tunnel, and more totals are sent.
+
 ## The next idea for each miss
 
 | Miss | Next |

@@ -7,13 +7,14 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 /**
  * Counts, at a primary, how much of a fleet has sent its totals for this round. Nobody is released before the last node's
  * are logged, and the others' go into the log with those for nothing. In a large cluster most groups hear from only some
- * nodes, so the count cannot end their wait, and a lull does.
+ * nodes. They could not tell the last, and the round would pay for their wait, so they do not wait.
  */
 final class FleetProgress {
     /** The missing nodes are given up on after this part of a round. */
     private static final int PATIENCE_PARTS = 4;
 
-    private static final int LULL_PARTS = 16;
+    /** Of the last 32 rounds, so many may have lacked a node. */
+    private static final int MOST_SHORTFALLS = 1;
 
     /** Well before a relay would take its total for lost. */
     private static final long MOST_HELD_NANOS = 2_000_000_000;
@@ -23,6 +24,10 @@ final class FleetProgress {
     private final Int2LongMap cohortsByNode = new Int2LongOpenHashMap(0);
     private int parties;
     private int lastNode;
+
+    /** A bit for each recent round in which the count fell short. */
+    private int shortfalls;
+
     private long workers;
     private long beganAt;
     private long heardAt;
@@ -55,8 +60,11 @@ final class FleetProgress {
     private void beginRound(int newParties, long now) {
         boolean sameFleet = newParties == parties;
         lastRoundNanos = sameFleet ? now - beganAt : 0;
-        int parts = workers == parties ? PATIENCE_PARTS : LULL_PARTS;
-        patienceNanos = cohortsByNode.size() > 1 ? Math.min(lastRoundNanos / parts, MOST_PATIENCE_NANOS) : 0;
+        shortfalls = sameFleet ? shortfalls << 1 | (workers == parties ? 0 : 1) : 0;
+        boolean hearsAll = workers == parties && Integer.bitCount(shortfalls) <= MOST_SHORTFALLS;
+        patienceNanos = hearsAll && cohortsByNode.size() > 1
+                ? Math.min(lastRoundNanos / PATIENCE_PARTS, MOST_PATIENCE_NANOS)
+                : 0;
         beganAt = now;
         parties = newParties;
         workers = 0;

@@ -57,6 +57,18 @@ class HoldingTest {
         assertThat(node * GAP).isEqualTo(2000 * MILLISECOND);
     }
 
+    @Test
+    void aPrimaryThatOftenMissesANodeWaitsForNone() {
+        FleetProgress fleetProgress = new FleetProgress();
+        for (int round = 1; round <= 10; round++) {
+            for (int node = round % 2; node < FLEET; node++) {
+                fleetProgress.count(node, new FleetShare(round, 1, FLEET), round * ROUND);
+                assertThat(round > 4 && fleetProgress.awaitsNodes(round * ROUND))
+                        .isFalse();
+            }
+        }
+    }
+
     private static Cohort released(int workers) {
         Cohort cohort = new Cohort(workers, 0);
         for (int worker = 0; worker < workers; worker++) {
