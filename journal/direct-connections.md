@@ -55,4 +55,41 @@ and the round was no shorter. With 64 KiB they saved the nodes a fifth, but the 
 was again no shorter. [Folding](folding.md) saves the nodes half there, with no more connections. Direct connections also
 tripled the sockets, and every client would have to follow the map and failovers.
 
-[On 48 machines](scale.md#relayed-against-direct) the choice was the same. Not measured: a blend that sends only some calls directly.
+[On 48 machines](scale.md#relayed-against-direct) the choice was the same, until the two were blended.
+
+## The blend (kept, as shortcuts)
+
+On 48 nodes a relayed call makes eight hops, and `mix` at 300,000 calls a second had a p50 of 20 ms where one bare round trip under the
+same load took 2. We first tried the blend in the benchmark, with a client for each node in every worker, and changed the rule every
+4 s within one run of 600,000 objects. Figures are medians over load machines and seconds.
+
+| Cold calls go directly to | Also relayed, besides the hot counter | p50, ms | p99, ms |
+|---|---|---|---|
+| No node | | 19.4 | 47 |
+| The 8 most called nodes | The top 4 maps and 2 counters | 17.3 | 56 |
+| 24 nodes | The same | 14.3 | 48 |
+| All 48 | The top 16 and 8, with three times the gap | 10.2 | 36 |
+| All 48 | The top 4 and 2 | 9.4 | 36 |
+| All 48 | Nothing | **8.7** | **30** |
+
+Nothing that keeps one connection moved the median, in another run whose base was 19.9 and 51:
+
+| Tried | p50 | p99 |
+|---|---|---|
+| No pacing of links; three times the gap | 20.0; 19.8 | 58; 56 |
+| No junctions, twice the gap | 20.6 | 80 |
+| Replies skip the junction, twice the gap | 20.7 | 57 |
+
+So the gain needs nearly every connection: 288,000 for this fleet, which the design had ruled out for its workers. We kept that rule for
+them. A client earns shortcuts only by 40 small calls in 2 s, opens one every 200 ms, and loses them when it waits often, is named, or falls
+quiet. A round's workers therefore never have one. A node gives them half of its descriptors at most.
+
+- **The primary says what is hot.** A client cannot tell: it calls the hot counter seven times a second. A node offers its quietest groups, up to
+  20,000 calls a second in all, and sends a changed offer with its next reply. A stale route or offer only means that a call is relayed.
+- **Only first copies take a shortcut.** Any failure, or 200 ms without an answer, closes it, and its calls go by way of home as after any
+  lost connection. So failover has no second mechanism.
+- **The hot counter still needs junctions,** though its homes are no longer busy. A node now also takes the junction to one primary to which it
+  sends more than its share of 20,000 packets a second.
+- **The client finds slots itself,** with 50 lines of XXH3 for short names. Hints for each object would teach it nothing under Zipf's long tail.
+
+The Python client has no shortcuts. Not measured: TLS, where a fleet's shortcuts cost each node 6,000 more handshakes over ten seconds.

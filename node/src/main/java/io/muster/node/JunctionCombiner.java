@@ -3,6 +3,7 @@ package io.muster.node;
 import io.muster.node.combine.Recombiner;
 import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
+import io.muster.node.link.Junctions;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
 import io.muster.node.status.PathCounters;
@@ -16,8 +17,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Adds up the combined calls of the nodes in a junction's row, on their way to a primary. A primary gets no more from here
- * until it has taken the last, so the slower it is, the more is added up for it, however far apart the nodes finish.
+ * Adds up the combined calls of the nodes in a junction's row, on their way to a primary. In a large cluster a primary gets no
+ * more from here until it has taken the last, so the slower it is, the more is added up for it, however far apart the nodes finish.
  */
 final class JunctionCombiner {
     /** So that small calls get onto the links between large ones. */
@@ -33,6 +34,7 @@ final class JunctionCombiner {
 
     private final NodeClock clock;
     private final Peers peers;
+    private final Junctions junctions;
     private final PathCounters counters;
     private final long maxBytes;
     private final Int2ObjectMap<Outlet> outlets = new Int2ObjectOpenHashMap<>();
@@ -40,9 +42,10 @@ final class JunctionCombiner {
     private final ByteWriter due = new ByteWriter();
     private long heldBytes;
 
-    JunctionCombiner(NodeClock clock, Peers peers, PathCounters counters, long maxBytes) {
+    JunctionCombiner(NodeClock clock, Peers peers, Junctions junctions, PathCounters counters, long maxBytes) {
         this.clock = clock;
         this.peers = peers;
+        this.junctions = junctions;
         this.counters = counters;
         this.maxBytes = maxBytes;
     }
@@ -120,7 +123,7 @@ final class JunctionCombiner {
                 sent += bytes;
                 largest = Math.max(largest, bytes);
             }
-            if (largest > 0 && bytesSinceReceipt >= BYTES_PER_RECEIPT) {
+            if (largest > 0 && junctions.areAlwaysTaken() && bytesSinceReceipt >= BYTES_PER_RECEIPT) {
                 bytesSinceReceipt = 0;
                 peers.begin(primary, Peers.laneFor(largest), Topic.END_OF_TOTALS);
                 shutUntil = clock.now() + RECEIPT_MILLIS;

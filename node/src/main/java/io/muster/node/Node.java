@@ -82,6 +82,7 @@ public final class Node {
     private final BatchRecovery batchRecovery;
     private final JunctionCombiner combining;
     private final Router router;
+    private final ShortcutOffers offers = new ShortcutOffers();
     private final RelayNode home;
     private final SystemCalls systemCalls;
     private final Fencing fencing;
@@ -143,11 +144,11 @@ public final class Node {
         peers.useHeader(epochs);
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
         taskBatchers = new AttemptBatchers(clock::nanos, settings.combiningBytes());
-        combining = new JunctionCombiner(clock, peers, counters, settings.combiningBytes() / 2);
+        combining = new JunctionCombiner(clock, peers, junctions, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, relays);
         home = new RelayGateway(
-                id, this::map, clock, readiness, outside.nodeThread(), ticker, router, this::answerSystemCall);
+                id, this::map, clock, readiness, outside.nodeThread(), ticker, router, offers, this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
         batchRecovery = new BatchRecovery(taskBatchers, ownRelay.taskPort(), groups::abandonedBatches);
@@ -366,6 +367,7 @@ public final class Node {
         }
         groups.tick();
         router.tick();
+        offers.tick(now, groups.all());
         sharedResults.tick();
         resultCache.tick();
         readiness.tick(now);

@@ -20,6 +20,7 @@ record RelayGateway(
         Executor nodeThread,
         Ticker ticker,
         Router router,
+        ShortcutOffers offers,
         OwnCalls userCalls)
         implements RelayNode {
     /** Answers calls of the node's own type. */
@@ -60,6 +61,16 @@ record RelayGateway(
     @Override
     public List<String> addresses() {
         return map.get().servingAddresses();
+    }
+
+    @Override
+    public byte[] routes() {
+        return ShortcutOffers.routes(map.get());
+    }
+
+    @Override
+    public byte[] offer() {
+        return offers.offer();
     }
 
     @Override

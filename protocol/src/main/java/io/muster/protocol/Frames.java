@@ -64,6 +64,24 @@ public final class Frames {
     /** A founder, first and empty: asks how things stand. The answer has the same type, and the connection ends. */
     public static final int FOUNDING = 14;
 
+    /** Client: empty. */
+    public static final int ROUTES_WANTED = 15;
+
+    /**
+     * Node: varint count and that many addresses, then a varint count of ranges of slots. Each is its varint start and the
+     * varint place of its primary's address, which is past the last if there is none.
+     */
+    public static final int ROUTES = 16;
+
+    /** Client: empty. This connection is beside its home, and only for calls that the node offers to take. */
+    public static final int SHORTCUT = 17;
+
+    /** Node, on a shortcut: varint count and that many rising varints, where the offered ranges of slots start and end. */
+    public static final int OFFER = 18;
+
+    /** A welcome lists this many nodes, unless the cluster has fewer. */
+    public static final int ADDRESSES_LISTED = 8;
+
     /** A frame of this length or more is bulk. */
     public static final int BULK_BYTES = 192 << 10;
 

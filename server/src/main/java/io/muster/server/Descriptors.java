@@ -34,6 +34,10 @@ final class Descriptors {
         return maxClients;
     }
 
+    boolean areHalfFree() {
+        return clients.availablePermits() >= maxClients / 2;
+    }
+
     /** One permit for each client's connection. */
     Semaphore clients() {
         return clients;

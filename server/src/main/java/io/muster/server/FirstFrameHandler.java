@@ -46,7 +46,7 @@ final class FirstFrameHandler extends FrameReader {
     private void greetClient(byte[] frame, int length) {
         if (descriptors.clients().tryAcquire()) {
             channel().closeFuture().addListener(_ -> descriptors.clients().release());
-            relay.adopt(channel(), this, frame, length);
+            relay.adopt(channel(), this, frame, length, descriptors.areHalfFree());
         } else {
             refuse(Status.NOT_SENT, "this node is at its limit of " + descriptors.maxClients() + " connections");
         }

@@ -196,6 +196,16 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
+    public byte[] routes() {
+        return new byte[] {0, 0};
+    }
+
+    @Override
+    public byte[] offer() {
+        return new byte[] {0};
+    }
+
+    @Override
     public List<String> addresses() {
         return List.of();
     }

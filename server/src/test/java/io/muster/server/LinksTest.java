@@ -261,6 +261,18 @@ class LinksTest {
         assertThat(answerToHello(connect(ada))[0]).isEqualTo((byte) Frames.WELCOME);
     }
 
+    @Test
+    void shortcutsGetOnlyHalfOfTheClientsDescriptors() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        for (int i = 0; i <= ada.descriptors.maxClients() / 2; i++) {
+            Socket client = connect(ada);
+            assertThat(answerToHello(client)[0]).isEqualTo((byte) Frames.WELCOME);
+            client.getOutputStream().write(new byte[] {1, 0, 0, 0, Frames.SHORTCUT});
+            assertThat((int) client.getInputStream().readNBytes(Integer.BYTES + 1)[Integer.BYTES])
+                    .isEqualTo(i < ada.descriptors.maxClients() / 2 ? Frames.OFFER : Frames.GOODBYE);
+        }
+    }
+
     private static byte[] bulkPacket(int peer, int number) {
         byte[] packet = new byte[1 + number * 20_000];
         new Random(number).nextBytes(packet);

@@ -52,6 +52,10 @@ final class Call {
     @Nullable
     Call newer;
 
+    /** Set while its latest copy is out on a connection other than home. */
+    @Nullable
+    Channel shortcut;
+
     Stage stage = Stage.OVER;
     long requestId;
     long waitLimitAt = NEVER;

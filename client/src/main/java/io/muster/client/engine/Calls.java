@@ -74,6 +74,7 @@ final class Calls {
         }
         call.retry = call.mayHaveHappened();
         call.stage = Stage.HELD;
+        call.shortcut = null;
     }
 
     void release(Call call) {
@@ -124,6 +125,7 @@ final class Calls {
             enqueue(call);
         } else {
             call.stage = Stage.BACKING_OFF;
+            call.shortcut = null;
             call.resendAt = now + pause;
             dueBy(call.resendAt);
         }
@@ -139,6 +141,37 @@ final class Calls {
                 enqueue(call);
             }
         }
+    }
+
+    /** The same for a shortcut. */
+    void sendAgainFrom(Channel shortcut) {
+        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
+            if (call.shortcut == shortcut) {
+                call.retry = true;
+                enqueue(call);
+            }
+        }
+    }
+
+    /** Whether any call is not out on a shortcut. */
+    boolean needHome() {
+        for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
+            if (call.shortcut == null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether on a shortcut it could pass an earlier call on its object. */
+    boolean mightOvertake(Call call) {
+        String object = call.payload.current().object;
+        for (Call older = call.older; older != null; older = older.older) {
+            if (older.shortcut == null && older.payload.current().object.equals(object)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Queues the calls whose pause is over, and returns the requests whose deadline has passed. */
@@ -166,6 +199,7 @@ final class Calls {
 
     private void enqueue(Call call) {
         call.stage = Stage.QUEUED;
+        call.shortcut = null;
         (call.isBulk() ? queuedBulk : queued).add(call);
     }
 }

@@ -29,13 +29,22 @@ final class Channel implements Link.Listener {
         default void toldToMove(Channel channel, long now) {}
 
         default void onCallSent() {}
+
+        /** False if the call's latest copy took another connection. */
+        default boolean awaits(Channel channel, long requestId) {
+            return true;
+        }
+
+        default void offered(ByteReader ranges) {
+            throw new MalformedException("an offer is out of place");
+        }
     }
 
     final String address;
     final Reputation reputation;
     final long openedAt;
     private final Engine engine;
-    private final Keeper home;
+    private final Keeper keeper;
     private final Environment environment;
     private final Link link;
     private @Nullable ByteWriter partial;
@@ -52,16 +61,17 @@ final class Channel implements Link.Listener {
     /** If the address is a name, what else it lists. */
     volatile List<String> otherAddresses = List.of();
 
+    int nodesListed;
     long welcomedAt;
     long clusterTime;
     private long clusterTimeAt;
     private long clusterTimeAtByWallClock;
 
-    Channel(String address, Reputation reputation, Engine engine, Keeper home, Environment environment, long now) {
+    Channel(String address, Reputation reputation, Engine engine, Keeper keeper, Environment environment, long now) {
         this.address = address;
         this.reputation = reputation;
         this.engine = engine;
-        this.home = home;
+        this.keeper = keeper;
         this.environment = environment;
         openedAt = now;
         link = environment.open(address, this);
@@ -85,7 +95,7 @@ final class Channel implements Link.Listener {
             ByteWriter out = new ByteWriter();
             int begun = Frames.begin(out, Frames.ROOM_WANTED);
             out.varint(frameBytes).endSection(begun);
-            home.onCallSent();
+            keeper.onCallSent();
             send(out.toArray(), true);
         }
     }
@@ -97,7 +107,7 @@ final class Channel implements Link.Listener {
     }
 
     void send(OutgoingFrame frame, boolean alone) {
-        home.onCallSent();
+        keeper.onCallSent();
         congested |= !link.send(frame, alone);
     }
 
@@ -109,7 +119,11 @@ final class Channel implements Link.Listener {
     }
 
     void ping() {
-        send(new byte[] {1, 0, 0, 0, Frames.PING}, true);
+        sendEmpty(Frames.PING);
+    }
+
+    void sendEmpty(int type) {
+        send(new byte[] {1, 0, 0, 0, (byte) type}, true);
     }
 
     void close() {
@@ -122,11 +136,11 @@ final class Channel implements Link.Listener {
     @Override
     public void received(byte[] bytes, int offset, int length) {
         whileOpen(now -> {
-            home.heard(this, now);
+            keeper.heard(this, now);
             try {
                 assemble(bytes, offset, length, now);
             } catch (MalformedException e) {
-                home.failed(this, "it does not speak Muster's protocol (" + e.getMessage() + ")", now);
+                keeper.failed(this, "it does not speak Muster's protocol (" + e.getMessage() + ")", now);
             }
         });
     }
@@ -143,7 +157,7 @@ final class Channel implements Link.Listener {
 
     @Override
     public void progressed() {
-        whileOpen(now -> home.heard(this, now));
+        whileOpen(now -> keeper.heard(this, now));
     }
 
     @Override
@@ -153,12 +167,12 @@ final class Channel implements Link.Listener {
 
     @Override
     public void closed(String reason) {
-        whileOpen(now -> home.failed(this, reason, now));
+        whileOpen(now -> keeper.failed(this, reason, now));
     }
 
     @Override
     public void rejected(String reason) {
-        whileOpen(now -> home.refused(this, Status.DENIED, reason, now));
+        whileOpen(now -> keeper.refused(this, Status.DENIED, reason, now));
     }
 
     private void whileOpen(Engine.Action action) {
@@ -178,7 +192,7 @@ final class Channel implements Link.Listener {
         if (doubles != null && doubles.fillFrom(stream)) {
             arriving = null;
             setClusterTime(doubles.clusterTime, now);
-            engine.replied(doubles.requestId, doubles.result(), now);
+            replied(doubles.requestId, doubles.result(), now);
         }
         while (open && hasWholeFrame(stream)) {
             int size = stream.i32();
@@ -214,11 +228,11 @@ final class Channel implements Link.Listener {
             throw new MalformedException("a frame of type " + type + " is out of place");
         }
         switch (type) {
-            case Frames.WELCOME -> home.welcomed(this, Welcome.read(frame), now);
+            case Frames.WELCOME -> keeper.welcomed(this, Welcome.read(frame), now);
             case Frames.REPLY -> {
                 long requestId = frame.varint();
                 setClusterTime(frame.varint(), now);
-                engine.replied(requestId, Result.read(frame), now);
+                replied(requestId, Result.read(frame), now);
             }
             case Frames.PART -> engine.partReplied(frame.varint(), frame.natural(), Result.read(frame), now);
             case Frames.PONG -> {
@@ -228,12 +242,20 @@ final class Channel implements Link.Listener {
                 }
             }
             case Frames.ROOM -> roomGranted = true;
-            case Frames.MOVE_ON -> home.toldToMove(this, now);
+            case Frames.ROUTES -> engine.shortcuts.use(Routes.read(frame));
+            case Frames.OFFER -> keeper.offered(frame);
+            case Frames.MOVE_ON -> keeper.toldToMove(this, now);
             case Frames.GOODBYE -> {
                 Result why = Result.read(frame);
-                home.refused(this, why.status(), Versions.clarify(why.message()), now);
+                keeper.refused(this, why.status(), Versions.clarify(why.message()), now);
             }
             default -> throw new MalformedException("unknown frame type " + type);
+        }
+    }
+
+    private void replied(long requestId, Result result, long now) {
+        if (keeper.awaits(this, requestId)) {
+            engine.replied(requestId, result, now);
         }
     }
 

@@ -62,11 +62,11 @@ final class ConnectionKeeper implements Channel.Keeper {
     private long nextAttemptAt = Long.MIN_VALUE;
     private String lastProblem = "no node has answered yet";
 
-    ConnectionKeeper(Engine engine, Settings settings, Environment environment) {
+    ConnectionKeeper(Engine engine, Settings settings, Environment environment, Suspects suspects) {
         this.engine = engine;
         this.environment = environment;
         authToken = settings.authToken();
-        suspects = environment.suspects();
+        this.suspects = suspects;
         addresses = new Addresses(settings, suspects, environment.random());
         failback = new Failback(environment.random());
         check = new ClusterCheck(engine, environment, authToken);
@@ -174,6 +174,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         deniedBy = null;
         channel.id = welcome.id();
         channel.welcomedAt = now;
+        channel.nodesListed = welcome.nodes().size();
         channel.setClusterTime(welcome.clusterTime(), now);
         addresses.learn(channel.address, welcome.nodes());
         if (needsNode()) {

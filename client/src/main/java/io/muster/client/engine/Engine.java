@@ -32,6 +32,8 @@ public final class Engine {
     private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
     private static final long UNKNOWN_NAMESPACE = -1;
 
+    final Shortcuts shortcuts;
+
     private final Settings settings;
     private final Environment environment;
     private final Calls calls = new Calls();
@@ -61,7 +63,9 @@ public final class Engine {
         this.environment = environment;
         tracker = new RequestTracker(settings, calls);
         receipts = new Receipts(calls, environment);
-        home = new ConnectionKeeper(this, settings, environment);
+        Suspects suspects = environment.suspects();
+        home = new ConnectionKeeper(this, settings, environment, suspects);
+        shortcuts = new Shortcuts(this, settings, environment, calls, suspects);
         renewal = new Renewal(environment.random());
         heartbeats = new Heartbeats(environment);
         Namespace given = settings.namespace();
@@ -256,6 +260,7 @@ public final class Engine {
         finalRefusal = new Result(status, null, message);
         tracker.refuseAll(status, message);
         home.close();
+        shortcuts.close(environment.nanoTime());
     }
 
     /** The client goes on, since its credentials may yet be replaced, but no call waits for that. */
@@ -273,6 +278,7 @@ public final class Engine {
         leftOver = tracker.closing.failure(home.describe());
         tracker.failAll("the client was closed");
         home.close();
+        shortcuts.close(environment.nanoTime());
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
@@ -328,6 +334,7 @@ public final class Engine {
             return;
         }
         home.tick(now - tickAt > LATE, now);
+        shortcuts.tick(now);
         tickAt = NEVER;
         if (now >= calls.due()) {
             for (Request<?> overdue : calls.review(now)) {
@@ -337,7 +344,7 @@ public final class Engine {
     }
 
     private void advance(long now) {
-        long due = home.maintain(calls.size() > 0, now);
+        long due = home.maintain(calls.needHome(), now);
         Channel channel = home.current();
         if (channel != sendingOn) {
             sendingOn = channel;
@@ -353,6 +360,7 @@ public final class Engine {
             }
         }
         due = Math.min(Math.min(due, tracker.closing.limit()), Math.min(home.silenceDue(), calls.due()));
+        due = Math.min(due, shortcuts.due());
         if (due < tickAt) {
             tickAt = due;
             environment.wakeAt(due, () -> turn(this::tick));
@@ -392,9 +400,10 @@ public final class Engine {
         if (call == calls.nextBulk()) {
             channel.giveUpRoom();
         }
+        Channel way = shortcuts.choose(call, channel, now);
         calls.sent(call);
         try {
-            channel.send(call.frame(namespace, tracker.program, now), calls.size() == 1);
+            way.send(call.frame(namespace, tracker.program, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {
             tracker.answered(call, SPOILED);
         }

@@ -25,6 +25,11 @@ public interface Environment {
     /** Starts to open a connection. Frames can be sent at once, and a failure is reported to the listener. */
     Link open(String address, Link.Listener listener);
 
+    /** Whether the process can afford a connection that it could do without. */
+    default boolean hasSpareSockets() {
+        return true;
+    }
+
     /** Runs {@code tick} once the clock has reached {@code nanos}. An earlier request may be dropped, or kept. */
     void wakeAt(long nanos, Runnable tick);
 

@@ -53,6 +53,11 @@ public final class SocketEnvironment implements Environment {
     }
 
     @Override
+    public boolean hasSpareSockets() {
+        return OpenSockets.areFew();
+    }
+
+    @Override
     public void wakeAt(long nanos, Runnable tick) {
         loop.wakeAt(alarm, nanos, tick);
     }

@@ -110,6 +110,7 @@ final class SocketLink implements Link {
         SocketChannel closing = socket;
         socket = null;
         if (closing != null) {
+            OpenSockets.COUNT.decrementAndGet();
             loop.execute(() -> closeQuietly(closing)); // A registered socket is only released by its selector.
         }
     }
@@ -168,6 +169,7 @@ final class SocketLink implements Link {
         }
         tls = trust == null ? null : new TlsSession(trust, endpoint);
         socket = SocketChannel.open();
+        OpenSockets.COUNT.incrementAndGet();
         socket.configureBlocking(false);
         socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
         key = socket.register(loop.selector, SelectionKey.OP_CONNECT, this);

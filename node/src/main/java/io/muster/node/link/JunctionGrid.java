@@ -5,6 +5,8 @@ import io.muster.node.env.NodeClock;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 
 /**
@@ -13,17 +15,21 @@ import java.util.Arrays;
  * way that it names takes any other link.
  *
  * <p>A smaller cluster can afford every link. There any node will do as a way round a gap, and from a middling size a
- * node uses the junction in its own row while it is busy.
+ * node uses the junction in its own row while it is busy, or for a primary that it calls very often.
  */
 final class JunctionGrid {
     /** A node heard from so lately is likely to be within reach. */
     private static final long HEARD_MILLIS = 500;
+
+    /** What one primary may get from all nodes together. Each takes it that the others send as often as itself. */
+    private static final int MOST_PACKETS_PER_SECOND = 20_000;
 
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
     private final JunctionSettings settings;
     private final CallRate rate;
+    private final Int2ObjectMap<CallRate> sendsByNode = new Int2ObjectOpenHashMap<>();
     private int[] nodes = {};
     private int width;
     private int ownPlace = -1;
@@ -41,19 +47,23 @@ final class JunctionGrid {
                 .filter(member -> member.state() == Member.State.ACTIVE)
                 .mapToInt(Member::id)
                 .toArray();
+        sendsByNode.clear();
         width = (int) Math.ceil(Math.sqrt(nodes.length));
         peers.useGridWidth(width);
         ownPlace = Arrays.binarySearch(nodes, self);
     }
 
-    void noteSent(CallSection calls) {
+    void noteSent(int node, CallSection calls) {
         if (nodes.length > settings.busyAboveNodes() && !isLarge()) {
             rate.add(calls.count(), calls.length());
+            sendsTo(node).add(1, calls.length());
         }
     }
 
     Way usualWayTo(int node) {
-        boolean wanted = isLarge() || (nodes.length > settings.busyAboveNodes() && rate.isBusy());
+        boolean wanted = isLarge()
+                || (nodes.length > settings.busyAboveNodes()
+                        && (rate.isBusy() || sendsTo(node).isBusy()));
         return wanted ? throughCorner(node, true) : Way.DIRECT;
     }
 
@@ -75,6 +85,10 @@ final class JunctionGrid {
         }
         int column = (ownPlace + 1 + turn) % width;
         return Way.between(self, node, crossing(ownPlace, column), crossing(place, column));
+    }
+
+    private CallRate sendsTo(int node) {
+        return sendsByNode.computeIfAbsent(node, _ -> new CallRate(clock, MOST_PACKETS_PER_SECOND / nodes.length));
     }
 
     private Way throughAnyPeer(int node, int turn) {
@@ -101,7 +115,7 @@ final class JunctionGrid {
         return Way.between(self, node, junction, junction);
     }
 
-    private boolean isLarge() {
+    boolean isLarge() {
         return nodes.length > settings.alwaysAboveNodes();
     }
 

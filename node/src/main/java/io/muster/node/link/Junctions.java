@@ -48,6 +48,11 @@ public final class Junctions {
         grid.useMap(map);
     }
 
+    /** Otherwise only small calls take them, apart from detours. */
+    public boolean areAlwaysTaken() {
+        return grid.isLarge();
+    }
+
     /** Reports each node whose calls have left a way that may have lost them. */
     public void tick(IntConsumer onLoss) {
         pathfinder.tick(onLoss);
@@ -68,7 +73,7 @@ public final class Junctions {
     }
 
     public void sendCalls(int primary, CallSection calls) {
-        grid.noteSent(calls);
+        grid.noteSent(primary, calls);
         Way way = pathfinder.take(primary);
         if (calls.kind() == Envelopes.Kind.COMBINED && !way.isDirect() && needsReminder(primary, way)) {
             probe(primary, way, true); // A junction sends totals on as its own, so they do not show the way back.

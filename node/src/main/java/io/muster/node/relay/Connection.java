@@ -15,6 +15,11 @@ public interface Connection {
         return false;
     }
 
+    /** Whether the node had descriptors to spare when it took this connection. */
+    default boolean isAffordable() {
+        return true;
+    }
+
     /** The relay has no room for the frame that it was last given. It keeps that, and any that were read already. */
     default void pause() {}
 

@@ -7,14 +7,12 @@ import java.util.random.RandomGenerator;
 
 /** What a node tells a new client: a fresh id, the cluster's time, and some other nodes to turn to. */
 final class Greeting {
-    private static final int ADDRESSES_OFFERED = 8;
-
     private Greeting() {}
 
     static void write(ByteWriter out, RelayNode home, RandomGenerator random) {
         out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
         List<String> addresses = home.addresses();
-        int count = Math.min(ADDRESSES_OFFERED, addresses.size());
+        int count = Math.min(Frames.ADDRESSES_LISTED, addresses.size());
         out.varint(home.announcedTime()).varint(count);
         int first = count == 0 ? 0 : random.nextInt(addresses.size());
         for (int i = 0; i < count; i++) {

@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
 import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
 import java.util.List;
 
 /** The node, as its relays see it. Any thread may call these methods. */
@@ -30,6 +31,12 @@ public interface RelayNode {
 
     /** Addresses that clients may use. */
     List<String> addresses();
+
+    /** The body of a {@link Frames#ROUTES}. */
+    byte[] routes();
+
+    /** The body of a {@link Frames#OFFER}, in the same array until it changes. */
+    byte[] offer();
 
     /** Sends each section to its group. */
     void forward(List<CallSection> sections);

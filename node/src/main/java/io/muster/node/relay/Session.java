@@ -44,6 +44,9 @@ public final class Session {
     private final boolean trusted;
     private @Nullable Role role;
 
+    /** What it was last offered, if the connection is a shortcut. */
+    private byte @Nullable [] offered;
+
     private long heardAt;
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
@@ -107,6 +110,10 @@ public final class Session {
                 relay.intake.onRoomWanted(this, in.natural());
             } else if (type == Frames.PING) {
                 pong(relay.intake.isInLine(this));
+            } else if (type == Frames.ROUTES_WANTED) {
+                sendFrame(Frames.ROUTES, out -> out.raw(relay.home.routes()));
+            } else if (type == Frames.SHORTCUT) {
+                becomeShortcut();
             } else {
                 throw new MalformedException("a client cannot send a frame of type " + type);
             }
@@ -203,7 +210,23 @@ public final class Session {
     void reply(ClientCall call, byte[] bytes, int offset, int length) {
         answered();
         ByteWriter out = call instanceof ClientChain chain ? withHeldReplies(chain) : buffer();
+        if (offered != null && offered != relay.home.offer()) {
+            writeFrame(out, Frames.OFFER, this::writeOffer); // With a reply, it costs no packet.
+        }
         send(writeReply(out, call.requestId, bytes, offset, length));
+    }
+
+    private void becomeShortcut() {
+        if (connection.isAffordable()) {
+            sendFrame(Frames.OFFER, this::writeOffer);
+        } else {
+            sayGoodbye(Status.NOT_SENT, "this node keeps its remaining connections for clients' homes");
+        }
+    }
+
+    private void writeOffer(ByteWriter out) {
+        offered = relay.home.offer();
+        out.raw(offered);
     }
 
     /** For a call of a chain that goes on. Small replies wait, to share a write with the last. */

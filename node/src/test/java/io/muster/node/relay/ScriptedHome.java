@@ -99,6 +99,16 @@ final class ScriptedHome implements RelayNode {
     }
 
     @Override
+    public byte[] routes() {
+        return new byte[] {0, 0};
+    }
+
+    @Override
+    public byte[] offer() {
+        return new byte[] {0};
+    }
+
+    @Override
     public List<String> addresses() {
         return List.of();
     }

@@ -55,6 +55,7 @@ final class ClientConnection extends FrameReader implements Connection {
     private final ClientMemory memory;
     private final @Nullable Socket bareSocket;
     private final Session session;
+    private final boolean affordable;
     private boolean channelHasQueue;
     private boolean awaitsMemory;
     private boolean paused;
@@ -65,10 +66,16 @@ final class ClientConnection extends FrameReader implements Connection {
     private boolean watched;
     private Future<?> silenceCheck;
 
-    ClientConnection(Channel channel, RelayHost host, ClientMemory memory, Function<Connection, Session> open) {
+    ClientConnection(
+            Channel channel,
+            RelayHost host,
+            ClientMemory memory,
+            boolean affordable,
+            Function<Connection, Session> open) {
         super(channel, Limits.MAX_FRAME_BYTES);
         this.host = host;
         this.memory = memory;
+        this.affordable = affordable;
         bareSocket = SocketWriter.bareSocket(channel);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
         session = open.apply(this);
@@ -164,6 +171,11 @@ final class ClientConnection extends FrameReader implements Connection {
         return channel().isActive()
                 && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
                 && memory.unsent.hasRoomFor(bytes, Fill.MOST);
+    }
+
+    @Override
+    public boolean isAffordable() {
+        return affordable;
     }
 
     @Override

@@ -54,9 +54,9 @@ public final class RelayHost {
     }
 
     /** Puts a client's connection in place of the handler that read its first frame. */
-    public void adopt(Channel channel, ChannelHandler greeter, byte[] hello, int length) {
+    public void adopt(Channel channel, ChannelHandler greeter, byte[] hello, int length, boolean affordable) {
         ClientConnection connection =
-                new ClientConnection(channel, this, memory, socket -> relay.open(socket, authenticate));
+                new ClientConnection(channel, this, memory, affordable, socket -> relay.open(socket, authenticate));
         channel.pipeline().replace(greeter, null, connection);
         connection.onFrame(hello, length);
     }

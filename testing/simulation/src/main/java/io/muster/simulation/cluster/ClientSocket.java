@@ -40,6 +40,10 @@ public final class ClientSocket implements Link {
         return machine;
     }
 
+    boolean isClosed() {
+        return closedAtClient;
+    }
+
     /** Holds up what the client sends. */
     public void stallCalls(long duration) {
         toNode.stall(duration);

@@ -38,6 +38,7 @@ public final class SimulatedClient {
     private final SimulatedProcess process;
     private final Muster muster;
     private final long namespace;
+    private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private int unanswered;
 
@@ -61,6 +62,10 @@ public final class SimulatedClient {
     /** The connection that the library opened last. */
     public @Nullable ClientSocket socket() {
         return socket;
+    }
+
+    public List<ClientSocket> openSockets() {
+        return sockets.stream().filter(one -> !one.isClosed()).toList();
     }
 
     public boolean awaitsAnswers() {
@@ -266,6 +271,8 @@ public final class SimulatedClient {
         public Link open(String address, Link.Listener listener) {
             world.note(process, "connects to " + address);
             socket = new ClientSocket(cluster, process, cluster.machineAt(address), listener);
+            sockets.removeIf(ClientSocket::isClosed);
+            sockets.add(socket);
             return socket;
         }
 

@@ -49,6 +49,17 @@ class BusyJunctionStoriesTest extends Story {
     }
 
     @Test
+    void aSteadyTrickleToOnePrimaryTakesTheJunction() {
+        trickle();
+        assertThat(firstHops()).containsExactly(junction);
+    }
+
+    private void trickle() {
+        client.call(GET);
+        client.process().after(MILLISECOND, this::trickle);
+    }
+
+    @Test
     void callsGoDirectlyWhenTheJunctionDies() {
         keepCalling(30);
         assertThat(firstHops()).containsExactly(junction);
@@ -86,6 +97,7 @@ class BusyJunctionStoriesTest extends Story {
     private void keepCalling(int calls) {
         callsEvery10Millis = calls;
         long began = world.now();
+        client.socket().stallCalls(MILLISECOND); // So that they come in one packet, and only their number counts.
         IntStream.range(0, calls)
                 .forEach(_ -> client.call(GET).then(_ -> worstWait = Math.max(worstWait, world.now() - began)));
         client.process().after(10 * MILLISECOND, () -> keepCalling(callsEvery10Millis));

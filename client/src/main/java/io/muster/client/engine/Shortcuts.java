@@ -1,0 +1,164 @@
+package io.muster.client.engine;
+
+import static io.muster.client.engine.Time.MILLIS;
+import static io.muster.client.engine.Time.NEVER;
+import static io.muster.client.engine.Time.SECONDS;
+
+import io.muster.client.engine.Request.Kind;
+import io.muster.protocol.Frames;
+import io.muster.protocol.NameHash;
+import io.muster.protocol.TaskCalls;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a busy client's small calls straight to their primaries, which halves their hops in a cluster of dozens. Only a
+ * call's first copy goes this way, and only for the ranges that a node offers: many callers of one object are better
+ * gathered by their homes. See journal/direct-connections.md.
+ */
+final class Shortcuts {
+    /** A client is busy after so many small calls in one period. */
+    private static final int BUSY_CALLS = 40;
+
+    private static final long PERIOD = 2 * SECONDS;
+
+    /** A client that often waits is in step with others, and they all call one object at once. */
+    private static final int CALLS_PER_WAIT = 16;
+
+    /** Larger calls are added up at home. */
+    private static final int MOST_CALL_BYTES = 256;
+
+    /** More calls than this share their packets on one connection. */
+    private static final int MOST_UNDER_WAY = 32;
+
+    /** So a short life opens few, and a fleet's handshakes are spread over seconds. */
+    private static final long OPEN_EVERY = 200 * MILLIS;
+
+    /** Less than an election takes, so a call is at home by the time that home can do better. */
+    private static final long PATIENCE = 200 * MILLIS;
+
+    private static final long ROUTES_LIFE = 30 * SECONDS;
+    private static final long IDLE_LIFE = 30 * SECONDS;
+
+    private final Engine engine;
+    private final Settings settings;
+    private final Environment environment;
+    private final Calls calls;
+    private final Suspects suspects;
+    private final Map<String, Shortcut> byAddress = new LinkedHashMap<>();
+    private Routes routes = Routes.NONE;
+    private long periodEndsAt = Long.MIN_VALUE;
+    private int credit;
+    private boolean busy;
+    private long askAt = Long.MIN_VALUE;
+    private long openAt = Long.MIN_VALUE;
+    private long sweepAt = NEVER;
+    private long answerDue = NEVER;
+
+    Shortcuts(Engine engine, Settings settings, Environment environment, Calls calls, Suspects suspects) {
+        this.engine = engine;
+        this.settings = settings;
+        this.environment = environment;
+        this.calls = calls;
+        this.suspects = suspects;
+    }
+
+    /** The connection for a call that is about to be sent. */
+    Channel choose(Call call, Channel home, long now) {
+        if (home.nodesListed < Frames.ADDRESSES_LISTED || settings.homes() != Settings.Homes.ANY || call.wasSent) {
+            return home;
+        }
+        boolean small = isSmall(call);
+        count(small ? 1 : call.kind.waits() ? -CALLS_PER_WAIT : 0, now);
+        if (!small || !busy || calls.size() > MOST_UNDER_WAY || calls.mightOvertake(call)) {
+            return home;
+        }
+        if (now >= askAt) {
+            askAt = now + environment.random().nextLong(ROUTES_LIFE, 2 * ROUTES_LIFE);
+            home.sendEmpty(Frames.ROUTES_WANTED);
+        }
+        Channel direct = channelFor(NameHash.slotOf(call.payload.current().object), home, now);
+        if (direct == null) {
+            return home;
+        }
+        call.shortcut = direct;
+        call.resendAt = now + PATIENCE;
+        answerDue = Math.min(answerDue, call.resendAt);
+        return direct;
+    }
+
+    void use(Routes newer) {
+        routes = newer;
+    }
+
+    long due() {
+        return Math.min(answerDue, sweepAt);
+    }
+
+    void tick(long now) {
+        sweepIfDue(now);
+        if (now < answerDue) {
+            return;
+        }
+        answerDue = NEVER;
+        for (Call call : calls.all()) {
+            if (call.shortcut != null && now >= call.resendAt) {
+                to(call.shortcut.address).close(now);
+            } else if (call.shortcut != null) {
+                answerDue = Math.min(answerDue, call.resendAt);
+            }
+        }
+    }
+
+    void close(long now) {
+        byAddress.values().forEach(shortcut -> shortcut.close(now));
+    }
+
+    /** A named client's calls keep to one connection, as do a task's, which its home gathers. */
+    private static boolean isSmall(Call call) {
+        return (call.kind == Kind.CHANGE || call.kind == Kind.READ)
+                && !call.isNamed()
+                && !call.system
+                && !call.withdrawing
+                && call.payload.bytes() <= MOST_CALL_BYTES
+                && !call.payload.current().type.equals(TaskCalls.TYPE);
+    }
+
+    private void count(int calls, long now) {
+        if (now >= periodEndsAt) {
+            busy = credit >= BUSY_CALLS && now < periodEndsAt + PERIOD;
+            periodEndsAt = now + PERIOD;
+            credit = 0;
+        }
+        credit += calls;
+    }
+
+    private @Nullable Channel channelFor(int slot, Channel home, long now) {
+        String address = routes.primaryOf(slot);
+        if (address == null || address.equals(home.address)) {
+            return null;
+        }
+        sweepIfDue(now); // After a freeze, calls may come before the tick.
+        Shortcut shortcut = to(address);
+        if (now >= openAt && shortcut.mayOpen(now) && environment.hasSpareSockets()) {
+            openAt = now + OPEN_EVERY;
+            sweepAt = Math.min(sweepAt, now + IDLE_LIFE);
+            shortcut.open(
+                    new Channel(address, suspects.of(address), engine, shortcut, environment, now),
+                    settings.authToken().get());
+        }
+        return shortcut.take(slot, now);
+    }
+
+    private Shortcut to(String address) {
+        return byAddress.computeIfAbsent(address, unused -> new Shortcut(calls, environment.random()));
+    }
+
+    private void sweepIfDue(long now) {
+        if (now >= sweepAt) {
+            byAddress.values().forEach(shortcut -> shortcut.closeIfUnusedSince(now - IDLE_LIFE, now));
+            sweepAt = byAddress.values().stream().anyMatch(Shortcut::isOpen) ? now + IDLE_LIFE : NEVER;
+        }
+    }
+}
