@@ -11,6 +11,7 @@ Each of these was found by a trial from the manual. None was decided by a measur
 | A blank node was ready, as it had no replica to call itself recovering. | Ready means holding every settled group that the map gives it. | Waiting for moves too, which would take a growing cluster's new nodes out of the Service. |
 | `salvage` vouched for a folder that another had seen grow old. | Compare each folder with the others' watermarks. An old one gives data, but is no witness. | Refusing it: it may hold the only copy of a group. |
 | `muster call` took a reused name for the newest run. | Only a plain read does. | Refusing only `--client`: an unnamed straggler's `count-down` spoils a run just as well. |
+| A deployed type's renamed field started afresh in every object. | `deploy` compares the fields with the deployed jar's, and wants `--drop-fields`. | Failing an object's calls when it holds an unknown field: objects from before the upgrade would stop working. |
 | Kubernetes rolls past an unready pod under `Parallel`. | `OnDelete`, and a loop on `status --wait`. | `OrderedReady`, under which the first founder never becomes ready. A `preStop` hook, which only delays the kill. |
 
 ## Breaks between releases

@@ -70,9 +70,18 @@ public final class CodeProcess implements AutoCloseable {
     private volatile @Nullable ByteWriter unanswered;
 
     /** For each type in the jar, what its methods do. Throws {@link IllegalArgumentException} if it is refused. */
-    public synchronized Map<String, ?> methodsOf(byte[] jar) {
+    public Map<String, ?> methodsOf(byte[] jar) {
+        return inspect(Pipe.LOAD, jar);
+    }
+
+    /** The names of the fields that one of the jar's types stores. Throws as {@link #methodsOf} does. */
+    public List<?> fieldsOf(byte[] jar, String type) {
+        return inspect(Pipe.FIELDS, jar).get(type) instanceof List<?> fields ? fields : List.of();
+    }
+
+    private synchronized Map<String, ?> inspect(int kind, byte[] jar) {
         try {
-            return retryingOnce(() -> install(0, jar));
+            return retryingOnce(() -> install(kind, 0, jar));
         } catch (Ended e) {
             throw new IllegalArgumentException("loading it " + e.getMessage(), e);
         }
@@ -127,7 +136,7 @@ public final class CodeProcess implements AutoCloseable {
         private ByteReader loadingIfNeeded(ByteWriter request) throws Ended {
             ByteReader reply = exchange(request);
             while (!reply.bool()) {
-                install(id, jar);
+                install(Pipe.LOAD, id, jar);
                 reply = exchange(request);
             }
             return reply;
@@ -147,9 +156,8 @@ public final class CodeProcess implements AutoCloseable {
     }
 
     @SuppressWarnings("unchecked") // The keys of a value's map are text.
-    private Map<String, ?> install(long id, byte[] jar) throws Ended {
-        Object reply =
-                Values.read(exchange(new ByteWriter().u8(Pipe.LOAD).varint(id).blob(jar)));
+    private Map<String, ?> install(int kind, long id, byte[] jar) throws Ended {
+        Object reply = Values.read(exchange(new ByteWriter().u8(kind).varint(id).blob(jar)));
         if (reply instanceof Map<?, ?> methods) {
             return (Map<String, ?>) methods;
         }

@@ -60,11 +60,12 @@ public final class CodeRunner {
     }
 
     private ByteWriter answer(ByteReader request) {
-        boolean loads = request.u8() == Pipe.LOAD;
+        int kind = request.u8();
+        boolean loads = kind != Pipe.RUN;
         work = new Work(loads ? CPU_PER_LOAD : CPU_PER_RUN);
         ByteWriter reply = new ByteWriter();
         if (loads) {
-            Values.write(reply, load(request.varint(), request.blob()));
+            Values.write(reply, load(request.varint(), request.blob(), kind));
         } else {
             run(request, reply);
         }
@@ -72,14 +73,14 @@ public final class CodeRunner {
         return reply;
     }
 
-    private Object load(long id, byte[] jar) {
+    private Object load(long id, byte[] jar, int kind) {
         try {
             TypeJar loaded = new TypeJar(jar);
             if (jars.size() >= MAX_LOADED) {
                 jars.pollFirstEntry();
             }
             jars.put(id, loaded);
-            return loaded.methods();
+            return kind == Pipe.FIELDS ? loaded.fields() : loaded.methods();
         } catch (IllegalArgumentException e) {
             return String.valueOf(e.getMessage());
         }

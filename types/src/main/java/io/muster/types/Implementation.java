@@ -15,6 +15,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,10 @@ final class Implementation {
             }
             return new Outcome(failure(method, "threw " + cause), state);
         }
+    }
+
+    List<String> fieldNames() {
+        return List.copyOf(fields.keySet());
     }
 
     static byte[] failure(String method, String what) {

@@ -21,6 +21,9 @@ final class Pipe {
      */
     static final int RUN = 1;
 
+    /** As {@link #LOAD}, but the reply has each type's fields. */
+    static final int FIELDS = 2;
+
     private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     /** Waking a process costs several times what a small call does, so the next message is awaited actively at first. */

@@ -52,6 +52,13 @@ public final class TypeJar implements Program {
         return all;
     }
 
+    /** For each type, the names of the fields that it stores. */
+    Map<String, List<String>> fields() {
+        Map<String, List<String>> all = new TreeMap<>();
+        types.forEach((name, type) -> all.put(name, type.fieldNames()));
+        return all;
+    }
+
     @Override
     public Run run(String type, byte[] state, String method, ByteReader arguments) {
         long start = System.nanoTime();

@@ -39,6 +39,11 @@ final class Deployments {
         return (UserType) Objects.requireNonNull(types.stored().get(name));
     }
 
+    /** Empty if there is no such type. */
+    byte[] jarOf(String name) {
+        return types.stored().get(name) instanceof UserType type ? type.jar() : new byte[0];
+    }
+
     /** Installs all the types of a jar, or throws {@link Refusal}. */
     void deploy(long version, byte[] jar, Map<?, ?> methodsByType, LogRules rules) {
         Map<String, UserType> offered = new TreeMap<>();

@@ -135,10 +135,14 @@ public class UserCalls implements CallHook {
     public boolean operate(CallView call, ByteReader in, Map<String, Object> result) {
         String method = call.method().toString();
         if (call.isRead()) {
-            if (method.equals("types")) {
-                result.put("types", deployments.describe());
+            switch (method) {
+                case "types" -> result.put("types", deployments.describe());
+                case "jar" -> result.put("jar", deployments.jarOf(next(in, String.class)));
+                default -> {
+                    return false;
+                }
             }
-            return method.equals("types");
+            return true;
         }
         switch (method) {
             case "deploy" ->

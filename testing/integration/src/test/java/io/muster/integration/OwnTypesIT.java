@@ -120,6 +120,23 @@ class OwnTypesIT {
     }
 
     @Test
+    void aVersionThatWouldLoseAFieldIsRefusedUnlessThatIsMeant() throws Exception {
+        String source = """
+                @SharedType("till") public interface Till { long add(long amount); }
+                class Drawer implements Till { long %1$s; public long add(long amount) { return %1$s += amount; } }
+                """;
+        Path renamed = UserJars.build(folder, "Till", source.formatted("sum"));
+        shell.run("deploy", UserJars.build(folder, "Till", source.formatted("total")))
+                .succeeds();
+        shell.run("call till shop add 5").succeeds();
+
+        shell.run("deploy", renamed).fails(1, "would lose its fields [total]");
+        assertThat(shell.run("call till shop add 1").succeeds()).isEqualTo("6");
+        shell.run("deploy --drop-fields", renamed).succeeds();
+        assertThat(shell.run("call till shop add 1").succeeds()).isEqualTo("1");
+    }
+
+    @Test
     void aTypeThatIsNotDeterministicIsFencedOffAndHarmsNothing() throws Exception {
         shell.run("deploy", UserJars.ledger(folder, "dice", "return total = new Object().hashCode();"))
                 .succeeds();
