@@ -212,6 +212,21 @@ class LinksTest {
     }
 
     @Test
+    void aBusyLinkOpensTheBulkLinkBeforeABacklogNeedsIt() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        for (int i = 0; i < 1000; i++) {
+            ada.send(bob, (byte) 1);
+            bob.nextPacket();
+        }
+        awaitConnections(2, ada, bob);
+
+        ada.sendBulk(bob, (byte) 2);
+        assertThat(bob.nextPacket()).containsExactly(2);
+        assertThat(bob.acceptedConnections()).isEqualTo(2);
+    }
+
+    @Test
     void anotherClusterOrAnotherNodeAtTheAddressGetsNoPacket() throws Exception {
         Endpoint ada = node(0, ROOMY);
         Endpoint stranger = open(new Endpoint("other", 1, ROOMY, transport()));

@@ -59,6 +59,11 @@ final class BulkLinks {
         });
     }
 
+    void keepOpen(int peer, @Nullable String address) {
+        Shard shard = routeTo(peer).shard;
+        shard.thread.execute(() -> shard.network.keepBulkOpen(peer, address));
+    }
+
     long backlogBytes(int peer) {
         Route route = routes.get(peer);
         return route == null ? 0 : route.handedOver.get() + route.queued.get();

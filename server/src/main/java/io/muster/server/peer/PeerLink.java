@@ -23,6 +23,8 @@ final class PeerLink {
     /** This much is worth a packet of its own. */
     private static final int HELD_BYTES = 32 << 10;
 
+    private static final int WRITES_WHEN_BUSY = 256;
+
     private final PeerNetwork network;
     private final Peer peer;
     private final Lane lane;
@@ -34,6 +36,7 @@ final class PeerLink {
     private boolean used;
     private long writtenAt = nextDialNanos;
     private boolean held;
+    private int writes;
 
     PeerLink(PeerNetwork network, Peer peer, Lane lane) {
         this.network = network;
@@ -68,7 +71,16 @@ final class PeerLink {
             } else {
                 write(open, now);
             }
-        } else if (dial == null) {
+        } else {
+            keepOpen();
+        }
+    }
+
+    /** Counts as a use of the link, and so opens it. */
+    void keepOpen() {
+        used = true;
+        if (open == null && dial == null) {
+            long now = System.nanoTime();
             long delayNanos = Math.max(0, nextDialNanos - now);
             nextDialNanos = now + delayNanos + REDIAL_NANOS;
             dial = new Dial(network, peer, this, hello(), NANOSECONDS.toMillis(delayNanos));
@@ -175,6 +187,9 @@ final class PeerLink {
 
     private void write(LinkSocket socket, long now) {
         writtenAt = now;
+        if (lane == Lane.DATA && ++writes % WRITES_WHEN_BUSY == 0) {
+            network.keepBulkOpen(peer.id(), peer.address());
+        }
         network.stalls().onWrite(socket.channel(), now);
         outbox.flushTo(socket.channel());
     }

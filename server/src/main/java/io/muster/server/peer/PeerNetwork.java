@@ -133,6 +133,18 @@ public final class PeerNetwork implements Network {
         peer(peer, address).link(lane).send(framed);
     }
 
+    /**
+     * After a failover, a busy link's backlog is large enough for the bulk lane. A link that was dialed only then would wait
+     * to be accepted behind all the clients of the node that failed.
+     */
+    void keepBulkOpen(int peer, @Nullable String address) {
+        if (bulk != null) {
+            bulk.keepOpen(peer, address);
+        } else {
+            peer(peer, address).link(Lane.BULK).keepOpen();
+        }
+    }
+
     @Override
     public long backlogBytes(int peer) {
         long bytes = bulk == null ? 0 : bulk.backlogBytes(peer);
