@@ -5,14 +5,15 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Batches of replies that have reached a relay. Each reply stays in its batch until it can go straight to its socket.
- * Batches take turns, so that a barrier's release holds up neither other calls nor the next calls of those released.
+ * Those with a shared result take turns, so that a barrier's release holds up neither other calls nor the next calls of
+ * those released. The others go in order, or a backlog's oldest calls, whose batches are the largest, would be answered last.
  * Those whose result is bulk have a line of their own, which the others pass.
  */
 final class ReplyQueue {
@@ -20,8 +21,8 @@ final class ReplyQueue {
 
     private static final int REPLIES_PER_GO = 16;
 
-    private final Queue<Batch> batches = new ArrayDeque<>();
-    private final Queue<Batch> bulk = new ArrayDeque<>();
+    private final Deque<Batch> batches = new ArrayDeque<>();
+    private final Deque<Batch> bulk = new ArrayDeque<>();
     private final ReplyBatch.Reader reader;
     private final PendingCalls pending;
     private int sharedReplies;
@@ -75,7 +76,7 @@ final class ReplyQueue {
         pending.prefetch(tags, count);
     }
 
-    private void take(Queue<Batch> line, int count) {
+    private void take(Deque<Batch> line, int count) {
         Batch batch = line.remove();
         ByteReader in = batch.in();
         ByteReader shared = batch.shared();
@@ -92,10 +93,12 @@ final class ReplyQueue {
             LOG.error("A peer sent malformed replies, so their calls will be sent again: {}", e.getMessage());
             in.skip(in.remaining());
         }
-        if (in.hasMore()) {
-            line.add(batch);
-        } else {
+        if (!in.hasMore()) {
             batch.taken().run();
+        } else if (shared == null) {
+            line.addFirst(batch);
+        } else {
+            line.addLast(batch);
         }
     }
 }

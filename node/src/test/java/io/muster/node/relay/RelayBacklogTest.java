@@ -6,6 +6,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Values;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A relay whose callers each have a connection and one call. It counts turns and scans, which cost a real relay its time. */
@@ -41,6 +43,31 @@ class RelayBacklogTest implements Connection {
     }
 
     @Test
+    void aBacklogsOldestCallsAreAnsweredFirst() {
+        call(BACKLOG);
+        relay.turn();
+        answerAll();
+        List<Integer> olderLeftAtEachReply = new ArrayList<>();
+        Connection latecomer = new Connection() {
+            @Override
+            public void send(byte[] frames, int length) {
+                olderLeftAtEachReply.add(unanswered);
+            }
+
+            @Override
+            public void close() {}
+        };
+        relay.turn();
+        callFrom(latecomer);
+        relay.turn();
+        answerAll();
+        for (int turn = 0; turn < 200; turn++) {
+            relay.turn();
+        }
+        assertThat(olderLeftAtEachReply).containsExactly(0);
+    }
+
+    @Test
     void aLargeBacklogIsScannedMoreRarely() {
         call(100);
         home.now += 200; // The calls are slow, so every scan asks for their routes.
@@ -59,13 +86,17 @@ class RelayBacklogTest implements Connection {
     }
 
     private void call(int callers) {
+        for (int i = 0; i < callers; i++) {
+            unanswered++;
+            callFrom(this);
+        }
+    }
+
+    private void callFrom(Connection connection) {
         ByteWriter frame = new ByteWriter().u8(Frames.CALL).varint(1);
         CallHeader.unrecorded(frame, 0, CallHeader.DEFAULT_NAMESPACE);
         frame.text("counter").text("trees").text("get");
-        for (int i = 0; i < callers; i++) {
-            unanswered++;
-            relay.openTrusted(this, Role.OPERATOR).receive(frame.array(), 0, frame.size());
-        }
+        relay.openTrusted(connection, Role.OPERATOR).receive(frame.array(), 0, frame.size());
     }
 
     private void answerAll() {
