@@ -110,6 +110,19 @@ class TaskSetTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {300, 800})
+    void aBatchWaitsForTheOthersAsLongAsItsTasksTook(int millis) {
+        count = batchSize = 2;
+        claim("ada");
+        pass(millis);
+        Reply first = tie(1, 0, 9);
+        pass(millis - 1);
+        assertThat(first.isWaiting()).isTrue();
+        pass(1);
+        assertThat(committed(first)).isEqualTo(false);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"another copy", "same task", "won", "given up"})
     void batchesThatShareAPieceAreRefusedTogether(String flaw) {
         count = batchSize = 3;

@@ -18,7 +18,7 @@ final class Commits {
     static final int GIVEN_UP = 15;
 
     /** The node that committed a batch applies it at once. After this long, others help. */
-    private static final long OVERDUE_MILLIS = 500;
+    private static final long OVERDUE_MILLIS = 200;
 
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Set<Long> givenUp = new TreeSet<>();

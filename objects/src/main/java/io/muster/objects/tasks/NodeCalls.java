@@ -106,7 +106,7 @@ record NodeCalls(SetState set) {
                                 ? decision(true, NONE, NONE)
                                 : decision(false, lostOf(asked, live), NONE));
             } else {
-                set.tied.add(call.park(), asked, call.now());
+                set.tied.add(call.park(), asked, live.greatestAge(tasks, call.now()), call.now());
             }
             return;
         }

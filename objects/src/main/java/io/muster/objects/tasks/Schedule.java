@@ -167,6 +167,16 @@ final class Schedule {
                 pace.stalledAt(taskLeases.tasks().size()));
     }
 
+    /** How long ago the earliest of these tasks was handed out, of those that are open. */
+    long greatestAge(long[] tasks, long now) {
+        long age = 0;
+        for (long index : tasks) {
+            OpenTask task = taskLeases.task((int) index);
+            age = task == null ? age : Math.max(age, now - task.grantedAt);
+        }
+        return age;
+    }
+
     void win(int index, long now) {
         OpenTask task = taskLeases.task(index);
         if (task == null) {

@@ -20,8 +20,8 @@ final class TiedBatches {
     /** A slot, a ticket and a number of batches. */
     static final int LONGS_PER_SHARE = 3;
 
-    /** The others' nodes have then probably died. */
-    private static final long PATIENCE_MILLIS = 1000;
+    private static final long LEAST_PATIENCE_MILLIS = 250;
+    private static final long MOST_PATIENCE_MILLIS = 1000;
 
     private final Map<Long, Batch> byWaiter = new LinkedHashMap<>(0);
     private long giveUpAt;
@@ -56,8 +56,11 @@ final class TiedBatches {
         }
     }
 
-    void add(long waiter, Batch batch, long now) {
-        giveUpAt = byWaiter.isEmpty() ? now + PATIENCE_MILLIS : giveUpAt;
+    /** If the others take as long again as the first one's tasks have, their nodes have probably died. */
+    void add(long waiter, Batch batch, long ageMillis, long now) {
+        if (byWaiter.isEmpty()) {
+            giveUpAt = now + Math.min(Math.max(ageMillis, LEAST_PATIENCE_MILLIS), MOST_PATIENCE_MILLIS);
+        }
         byWaiter.put(waiter, batch);
     }
 
