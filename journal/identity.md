@@ -183,3 +183,13 @@ is settled when it is taken, so nothing that the cluster does later can help. Th
 
 The originals of a cluster that moved all at once are, byte for byte, a cluster after a power cut. Refusing them means refusing every power cut, so
 they are left to the timer, but it now takes a false statement as well. A folder's first start after an upgrade is exempt, so that upgrading stays one step.
+
+## Half of the voters
+
+Seed 61105337 found two replicas that differed at one index. A move had left a group with four voters. Two of them removed a third, which made them a
+majority of the three that were left, and committed three more entries before the other two heard of it. Then both disks went back. The other two were
+trusted and in every quorum of the four, so they refilled the lost ones, and the entries were gone with no sign. Every move passes through that state.
+
+Recovery now needs a trusted majority and not just half, so this is refused like any two lost disks of three. The same holds for two voters with a learner,
+whom the lost one may have promoted. Committing a change on a majority of the old voters too would have kept such a group alive, but it needs
+acknowledgements from a node that has been removed, in the code that every call depends on.

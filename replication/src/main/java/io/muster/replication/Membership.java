@@ -52,8 +52,16 @@ public record Membership(
     }
 
     /** Whether the other voters could not make a majority without one of these many. */
-    public boolean isInEveryQuorum(long count) {
+    boolean isInEveryQuorum(long count) {
         return voters.size() - count < majority();
+    }
+
+    /**
+     * Whether these many voters would know of anything that the others have committed. Half do not: the other half may
+     * have added or removed a voter, and so become a majority. Two voters with no learner have nobody to add.
+     */
+    public boolean wouldKnowOfAnyCommit(long count) {
+        return count >= (voters.size() == 2 && learners.isEmpty() ? 1 : majority());
     }
 
     Membership withLearner(int node, long plan) {

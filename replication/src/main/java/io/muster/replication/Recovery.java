@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * least as advanced as theirs. If there is a leader, it does the copying.
  *
  * <p>A voter that has lost its data is no witness: what it shared with one other voter alone rests on that one's disk. So
- * while any is lost, recovery needs trusted voters that every majority includes.
+ * while any is lost, recovery needs a trusted majority.
  */
 final class Recovery {
     private static final long ASK_EVERY_MILLIS = 100;
@@ -205,10 +205,11 @@ final class Recovery {
     /** Copies do not vouch for each other. A power cut leaves none. */
     private boolean mayRecoverUnaided() {
         return state.host.mayRecoverUnaided(witnesses().isEmpty())
-                && (excused() != null
-                        || memberships()
-                                .allMatch(one -> 2 * count(one, Trust.COPIED)
-                                        <= one.voters().size()));
+                && (excused() != null || memberships().allMatch(this::coversItsCopies));
+    }
+
+    private boolean coversItsCopies(Membership membership) {
+        return membership.wouldKnowOfAnyCommit(membership.voters().size() - count(membership, Trust.COPIED));
     }
 
     private boolean isAnyTrusted() {
@@ -216,7 +217,7 @@ final class Recovery {
     }
 
     private boolean coversItsLosses(Membership membership) {
-        return count(membership, Trust.LOST) == 0 || membership.isInEveryQuorum(count(membership, Trust.TRUSTED));
+        return count(membership, Trust.LOST) == 0 || membership.wouldKnowOfAnyCommit(count(membership, Trust.TRUSTED));
     }
 
     private boolean hasIntactQuorum(Membership membership) {

@@ -315,6 +315,52 @@ class ReplicaTest {
     }
 
     @Test
+    void twoOfFourVotersCannotRefillTheTwoThatMayHaveRemovedOneOfThem() {
+        Host d = newcomer();
+        moveTo(a, a, b, d);
+        moveTo(a, a, b, d);
+        assertThat(d.replica.log().membership().voters()).hasSize(4);
+        a.replica.leader().moveTo(1, List.of(a.id, b.id, d.id));
+        group.isolate(c.id);
+        group.isolate(d.id);
+        commit(a, 7);
+        assertThat(a.committed()).containsExactly(7);
+
+        for (Host wiped : List.of(a, b)) {
+            wiped.wipe();
+            wiped.start();
+        }
+        group.cuts.clear();
+        group.run(5000);
+        assertThat(group.leaders()).isEmpty();
+    }
+
+    @Test
+    void theOtherOfTwoVotersCannotRefillOneThatMayHavePromotedAThird() {
+        FakeGroup growing = new FakeGroup(2);
+        Host first = growing.leaders().getFirst();
+        Host second = growing.host(1 - first.id);
+        Host third = growing.add();
+        third.wipe();
+        third.start();
+        first.replica.leader().moveTo(1, List.of(0, 1, 2));
+        growing.run(500);
+        growing.isolate(second.id);
+        first.replica.leader().moveTo(1, List.of(0, 1, 2));
+        first.propose(7);
+        growing.run(100);
+        assertThat(first.committed()).containsExactly(7);
+
+        third.stop();
+        first.wipe();
+        first.start();
+        second.excused = Set.of(first.id);
+        growing.cuts.clear();
+        growing.run(5000);
+        assertThat(growing.leaders()).isEmpty();
+    }
+
+    @Test
     void aNewcomerThatMissesItsPromotionDoesNotCountAsASecondLostDisk() {
         FakeGroup growing = new FakeGroup(2);
         Host first = growing.host(0);

@@ -120,7 +120,7 @@ final class Rejoin {
                 .map(GroupVote::members)
                 .max(Comparator.comparingLong(Membership::version))
                 .filter(members -> (group != Slots.DIRECTORY && !members.isVoter(self))
-                        || members.isInEveryQuorum(members.voters().stream()
+                        || members.wouldKnowOfAnyCommit(members.voters().stream()
                                 .map(byNode::get)
                                 .filter(vote -> vote != null && vote.canRefill())
                                 .count()))

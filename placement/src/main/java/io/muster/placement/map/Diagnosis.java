@@ -37,6 +37,11 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                         && replica.getValue().copied())
                 .map(Map.Entry::getKey)
                 .toList();
+        boolean isSettledPair = voters.size() == 2
+                && replicas.values().stream()
+                        .allMatch(
+                                replica -> replica.lost() || replica.learners().isEmpty());
+        int tooMany = isSettledPair ? 2 : Math.ceilDiv(voters.size(), 2);
         int missing = absent.size() + lost.size();
         List<Integer> disksToTrust = List.of();
         String advice;
@@ -45,7 +50,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + ". If they are gone for good, " + SALVAGE + ".";
         } else if (replicas.values().stream().allMatch(replica -> replica.end() < 0)) {
             advice = "No running node has a copy of it. " + whereToFindACopy(group);
-        } else if (2 * lost.size() > voters.size()) {
+        } else if (lost.size() >= tooMany) {
             advice = addresses(lost)
                     + " lost their data, or run on old copies of it. Start them on their current folders"
                     + " if you have those; otherwise " + SALVAGE + ".";
@@ -53,7 +58,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             advice = addresses(lost) + " lost data, which only a majority can restore. Start " + addresses(absent)
                     + ", or start " + addresses(lost)
                     + " on its current folder if you have that. If both are gone for good, " + SALVAGE + ".";
-        } else if (voters.size() == 2 && lost.size() == 1) {
+        } else if (isSettledPair && lost.size() == 1) {
             disksToTrust =
                     voters.stream().filter(voter -> !lost.contains(voter)).toList();
             advice = addresses(lost) + " has lost its data, and no other node can tell whether "
@@ -71,7 +76,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     + " has the only replica, and after a reboot or a move cannot tell its disk from an old copy."
                     + " If it was not put back from a copy or a snapshot, run `muster trust-disk "
                     + addresses(unproven) + "`. If it was, start the nodes that have joined since.";
-        } else if (unproven.size() == voters.size() && 2 * copied.size() > voters.size()) {
+        } else if (unproven.size() == voters.size() && copied.size() >= tooMany) {
             disksToTrust = copied;
             advice =
                     "Most of its replicas run on copied folders, which cannot vouch for each other. If you moved the nodes"
