@@ -17,6 +17,7 @@ import io.muster.node.relay.RelayBudget;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.replica.GroupReplica;
+import io.muster.node.replica.LogWindow;
 import io.muster.node.replica.ReplicaServices;
 import io.muster.node.replica.Replicas;
 import io.muster.node.route.Relays;
@@ -137,6 +138,7 @@ public final class Node {
                 replyBatcher,
                 condition,
                 new MemoryBudget(settings),
+                new LogWindow(settings.pieceBytes(), relayBudget::hasSmallCalls, outside.nodeThread()),
                 counters,
                 this::map));
         epochs = new Epochs(

@@ -31,21 +31,32 @@ final class Intake {
     private final Relay relay;
     private final RelayBudget budget;
     private final Loans grants;
+    private final BulkArrivals arrivals;
     private final Executor relayThread;
     private long nextReassuranceAt;
     private boolean holdsCalls;
 
-    private record Incoming(long requestId, boolean chained, byte[] bytes, int offset, int length) {}
+    private record Incoming(long requestId, boolean chained, byte[] bytes, int offset, int length) {
+        static Incoming keep(long requestId, boolean chained, byte[] bytes, int offset, int length, boolean owned) {
+            byte[] kept = owned ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
+            return new Incoming(requestId, chained, kept, owned ? offset : 0, length);
+        }
+    }
 
     Intake(Relay relay, Executor relayThread) {
         this.relay = relay;
         this.relayThread = relayThread;
         budget = relay.budget;
+        arrivals = new BulkArrivals(budget.bulk);
         grants = new Loans(budget.bulk, GRANT_MILLIS);
     }
 
     boolean isIdle() {
-        return held.isEmpty() && grants.isEmpty() && !holdsCalls;
+        return held.isEmpty() && grants.isEmpty() && arrivals.isEmpty() && !holdsCalls;
+    }
+
+    boolean needsTurnAtOnce() {
+        return !arrivals.isEmpty();
     }
 
     boolean isHoldingBack() {
@@ -63,14 +74,12 @@ final class Intake {
             share = Share.RESERVE; // An operator needs the node's own answers most when all else is stuck.
         }
         if (share != null) {
-            relay.runner.accept(session, share, requestId, chained, bytes, offset, length, owned);
-            endGrantIfUsed(session, share);
+            admit(session, share, requestId, chained, bytes, offset, length, owned);
             return;
         }
         budget.countHeldBack();
         Queue<Incoming> calls = held.computeIfAbsent(session, _ -> new ArrayDeque<>(2));
-        byte[] kept = owned ? bytes : Arrays.copyOfRange(bytes, offset, offset + length);
-        calls.add(new Incoming(requestId, chained, kept, owned ? offset : 0, length));
+        calls.add(Incoming.keep(requestId, chained, bytes, offset, length, owned));
         if (calls.size() == 1) {
             joinLine(session, length);
             session.pause();
@@ -106,6 +115,7 @@ final class Intake {
             budget.addRelaysHoldingCalls(holdsCalls ? 1 : -1);
         }
         grants.collectDue(now);
+        arrivals.endTurn();
         if (held.isEmpty()) {
             nextReassuranceAt = now + Session.REASSURE_EVERY_MILLIS / 2;
         } else if (now >= nextReassuranceAt) {
@@ -175,9 +185,7 @@ final class Intake {
         Queue<Incoming> calls = held.get(session);
         for (Share share = granted; calls != null; ) {
             Incoming call = calls.remove();
-            relay.runner.accept(
-                    session, share, call.requestId, call.chained, call.bytes, call.offset, call.length, true);
-            endGrantIfUsed(session, share);
+            admit(session, share, call.requestId, call.chained, call.bytes, call.offset, call.length, true);
             if (session.isClosed()) {
                 return;
             }
@@ -208,10 +216,25 @@ final class Intake {
         session.grant = grants.lend(bytes, relay.home.nowMillis());
     }
 
-    /** A grant ends once a bulk call has come, which is then charged for itself. */
-    private static void endGrantIfUsed(Session session, Share used) {
-        if (used == Share.BULK) {
-            session.endGrant();
+    private void admit(
+            Session session,
+            Share share,
+            long id,
+            boolean chained,
+            byte[] bytes,
+            int offset,
+            int length,
+            boolean owned) {
+        if (share != Share.BULK || arrivals.tryUseTurn()) {
+            relay.runner.accept(session, share, id, chained, bytes, offset, length, owned);
+        } else {
+            Incoming call = Incoming.keep(id, chained, bytes, offset, length, owned);
+            arrivals.add(
+                    Footprint.ofArray(length),
+                    () -> relay.runner.accept(session, share, id, chained, call.bytes, call.offset, length, true));
+        }
+        if (share == Share.BULK) {
+            session.endGrant(); // The call is charged for itself now.
         }
     }
 }

@@ -153,7 +153,10 @@ public final class Relay {
         sender.flush();
         writes.endTurn();
         reader.release();
-        return replies.hasOrdinary() || (replies.hasBulk() && writes.hasCreditForBulk()) || nanosUntilDue() == 0;
+        return replies.hasOrdinary()
+                || (replies.hasBulk() && writes.hasCreditForBulk())
+                || intake.needsTurnAtOnce()
+                || nanosUntilDue() == 0;
     }
 
     /** The bytes are kept until {@code taken} has run. */

@@ -48,11 +48,16 @@ final class BulkCalls {
         bytes += length;
     }
 
-    /** Gives the next run, or the next piece of one that is over two pieces long. */
+    /** The size of the next run, or of the next piece of one that is over two pieces long. */
+    int nextBytes(int pieceBytes) {
+        int left = runs.element().length - logged;
+        return left > 2 * pieceBytes ? pieceBytes : left;
+    }
+
     void takeNext(int pieceBytes, Log log) {
         Run run = runs.element();
         int from = logged;
-        int to = run.length - from > 2 * pieceBytes ? from + pieceBytes : run.length;
+        int to = from + nextBytes(pieceBytes);
         logged = to < run.length ? to : 0;
         if (logged == 0) {
             bytes -= runs.remove().length;

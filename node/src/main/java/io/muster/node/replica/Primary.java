@@ -56,6 +56,7 @@ final class Primary {
     private final EntryBatch gathered = new EntryBatch();
     private final BulkCalls bulk = new BulkCalls();
 
+    private final LogWindow.User window;
     private final PrimaryCombiner totals;
     private final OfferedPieces offered;
     /** The last index of each batch that is not known to be committed. */
@@ -82,6 +83,7 @@ final class Primary {
         this.group = group;
         this.leader = leader;
         lookup = new RetryLookup(services.replies());
+        window = services.logWindow().new User();
         totals = new PrimaryCombiner(services.clock()::nanos);
         offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         lastProposalAt = services.clock().now();
@@ -141,13 +143,18 @@ final class Primary {
                 proposeGathered();
             }
         }
-        while (!bulk.isEmpty() && leader.acceptsProposals() && hasRoomForBulk()) {
-            bulk.takeNext(services.settings().pieceBytes(), this::proposeBulk);
+        int pieceBytes = services.settings().pieceBytes();
+        while (!bulk.isEmpty()
+                && leader.acceptsProposals()
+                && hasRoomForBulk()
+                && window.admits(bulk.nextBytes(pieceBytes), group.replica.log().lastIndex() + 1)) {
+            bulk.takeNext(pieceBytes, this::proposeBulk);
         }
     }
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary. */
     int serveReads(GroupState state, CallRuns runs) {
+        window.onApplied(group.appliedIndex());
         while (!retries.isEmpty()) {
             BulkCalls.Run run = retries.removeFirst();
             readBytes -= run.length();
@@ -282,13 +289,15 @@ final class Primary {
                 lastTotalsIndex = group.replica.log().lastIndex() + 1; // First, as a large run is proposed at once.
                 held.add(run.array(), 0, run.size());
             }
-            wanted -= run.size();
+            wanted = services.logWindow().holdsBack(run.size()) ? 0 : wanted - run.size();
         }
     }
 
     /** A large run would be proposed at once anyway, so it is spared the copy. */
     private void gather(byte[] bytes, int offset, int length) {
-        if (isLong(length) || (length >= BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
+        if (isLong(length)
+                || services.logWindow().holdsBack(length)
+                || (length >= BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
             bulk.add(bytes, offset, length);
             return;
         }

@@ -30,5 +30,6 @@ public record ReplicaServices(
         Replies replies,
         NodeCondition condition,
         MemoryBudget memory,
+        LogWindow logWindow,
         PathCounters counters,
         Supplier<ClusterMap> map) {}

@@ -217,6 +217,7 @@ public final class Replicas {
     public long replicate() {
         long unapplied = 0;
         long queued = 0;
+        services.logWindow().beginTurn(services.clock().now());
         for (GroupReplica group : active) {
             if (!group.retired) {
                 group.replicate();

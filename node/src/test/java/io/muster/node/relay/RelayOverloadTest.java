@@ -2,6 +2,7 @@ package io.muster.node.relay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -54,6 +55,22 @@ class RelayOverloadTest {
         assertThat(senders).map(Client::hasRoom).containsExactly(true, true, false);
         run(1100);
         assertThat(senders).allMatch(Client::hasRoom).noneMatch(sender -> sender.paused);
+    }
+
+    @Test
+    void aTurnTakesOneBulkCallAndTheSmallOnesThatCameAfterTheRest() {
+        home = new ScriptedHome(64 << 20);
+        List<Client> senders = clients(5);
+        senders.forEach(sender -> sender.call("value", "set", 500_000));
+        senders.getLast().call("counter", "add", 0);
+        assertThat(home.relay.turn()).as("wants another turn").isTrue();
+        assertThat(home.forwarded).hasSize(2);
+        home.relay.turn();
+        assertThat(home.forwarded).hasSize(3);
+
+        answerUntilQuiet();
+        assertThat(senders).allMatch(sender -> sender.statuses.contains(Status.OK) && !sender.paused);
+        assertThat(home.relay.budget.bulk.hasRoomFor(16 << 20, Fill.ALL)).isTrue();
     }
 
     @Test
