@@ -17,9 +17,15 @@ public final class ApplyCost {
     /** One slow entry may have met a pause of the collector, so it is soon forgotten. */
     private static final double KEPT_PER_ENTRY = 0.75;
 
+    /** So many bytes can hold tens of thousands of keys, which take a cold node a large part of its election timeout. */
+    private static final int LARGE_BYTES = 128 << 10;
+
     private final LongSupplier nanoClock;
     private final long slowBytes;
     private volatile double nanosPerByte;
+
+    /** Small entries say nothing about large ones, which count as slow until one has been timed. */
+    private volatile double nanosPerLargeByte = Double.POSITIVE_INFINITY;
 
     /** So many bytes are taken to be slow whatever came before them. */
     public ApplyCost(LongSupplier nanoClock, long slowBytes) {
@@ -28,7 +34,9 @@ public final class ApplyCost {
     }
 
     public boolean isSlow(long bytes) {
-        return bytes >= slowBytes || nanosPerByte * counted(bytes) >= SLOW_NANOS;
+        return bytes >= slowBytes
+                || nanosPerByte * counted(bytes) >= SLOW_NANOS
+                || (bytes >= LARGE_BYTES && nanosPerLargeByte * bytes >= SLOW_NANOS);
     }
 
     /** Whether applying so much would take several times too long. */
@@ -40,9 +48,16 @@ public final class ApplyCost {
     int apply(CallRuns runs, GroupState state, List<Entry> entries, long bytes, Replies replies) {
         long start = nanoClock.getAsLong();
         int calls = runs.apply(state, entries, replies);
-        double measured = (double) (nanoClock.getAsLong() - start) / counted(bytes);
-        nanosPerByte = Math.max(measured, KEPT_PER_ENTRY * nanosPerByte);
+        observe(bytes, nanoClock.getAsLong() - start);
         return calls;
+    }
+
+    void observe(long bytes, long nanos) {
+        double measured = (double) nanos / counted(bytes);
+        nanosPerByte = Math.max(measured, KEPT_PER_ENTRY * nanosPerByte);
+        if (bytes >= LARGE_BYTES) {
+            nanosPerLargeByte = measured;
+        }
     }
 
     /** A short entry's time says little about its bytes. */
