@@ -69,6 +69,23 @@ class JavaClientIT {
         muster.close();
     }
 
+    @Test
+    void aWriteThatComesAfterItsClientHasClosedStillAbortsTheSet() {
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        try (Muster worker = cluster.client()
+                .namespace(muster.namespaces().find("methods").orElseThrow())
+                .connect()) {
+            worker.tasks("late", 1)
+                    .run(task -> writes.add(
+                            closed.thenRunAsync(() -> task.counter("late-sum").add(1))));
+        }
+        closed.complete(null);
+
+        assertThatThrownBy(writes.getFirst()::join).hasMessageContaining("was lost");
+        assertRefused(muster.tasks("late", 1)::await, Status.ABORTED);
+    }
+
     private static void assertRefused(ThrowingCallable call, Status status) {
         assertThatThrownBy(call)
                 .isInstanceOfSatisfying(
