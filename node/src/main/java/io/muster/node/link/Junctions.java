@@ -8,6 +8,8 @@ import io.muster.node.wire.Envelopes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,6 +25,9 @@ import java.util.function.IntConsumer;
 public final class Junctions {
     private static final long REMIND_MILLIS = 1000;
 
+    /** A link that loses what it is given is closed within this time. */
+    private static final long UNCONFIRMED_MILLIS = 2000;
+
     private final int self;
     private final Peers peers;
     private final NodeClock clock;
@@ -33,6 +38,10 @@ public final class Junctions {
     private final Int2ObjectMap<Reminder> reminders = new Int2ObjectOpenHashMap<>();
     /** For each primary, the peers whose calls this node has passed on to it. */
     private final Int2ObjectMap<IntSet> callers = new Int2ObjectOpenHashMap<>();
+
+    private final Int2LongMap repliedAt = new Int2LongOpenHashMap();
+    /** The homes whose replies were on a link that then broke. */
+    private final IntSet mayLackReplies = new IntOpenHashSet();
 
     private record Reminder(Way way, long at) {}
 
@@ -60,6 +69,11 @@ public final class Junctions {
 
     public void onLinkClosed(int peer) {
         pathfinder.onLinkClosed(peer);
+        repliedAt.forEach((home, at) -> {
+            if (clock.now() - at < UNCONFIRMED_MILLIS && hopBackTo(home) == peer) {
+                mayLackReplies.add((int) home);
+            }
+        });
         IntSet affected = callers.remove(peer);
         if (affected != null) {
             affected.forEach(
@@ -88,10 +102,12 @@ public final class Junctions {
     }
 
     public ByteWriter beginReplies(int home, int length) {
+        repliedAt.put(home, clock.now());
         return begin(home, wayBackTo(home), Peers.laneFor(length), Topic.REPLIES);
     }
 
     public ByteWriter beginSharedReplies(int home, int resultBytes) {
+        repliedAt.put(home, clock.now());
         return begin(home, wayBackTo(home), Peers.laneFor(resultBytes), Topic.SHARED_REPLIES);
     }
 
@@ -116,10 +132,17 @@ public final class Junctions {
                 .varint(group);
     }
 
+    /**
+     * A home may have closed its end of a link long before this node lost replies on it. So it hears of that here, where
+     * one that has noticed for itself is looking for the primary already, and sends nothing twice.
+     */
     public void tellLeadership(int node, int group, Leadership leadership) {
         Way way = wayBackTo(node);
-        leadership.write(begin(node, way, way.isDirect() ? Lane.CONTROL : Lane.DATA, Topic.LEADERSHIP)
-                .varint(group));
+        Lane lane = way.isDirect() ? Lane.CONTROL : Lane.DATA;
+        if (mayLackReplies.remove(node)) {
+            begin(node, way, lane, Topic.LINK_CLOSED).varint(self);
+        }
+        leadership.write(begin(node, way, lane, Topic.LEADERSHIP).varint(group));
     }
 
     /** Notes the way by which a sender's calls or question came. */
@@ -171,7 +194,7 @@ public final class Junctions {
                 in.varint();
                 in.bool();
             }
-            default -> in.varint(); // A question's group, or an echo's time.
+            default -> in.varint(); // A question's group, an echo's time or a closed link's node.
         }
         int length = in.position() - start;
         beginOnward(forwarding, length).raw(in.array(), start, length);

@@ -31,7 +31,7 @@ public enum Topic {
     PROBE,
     /** The probe's time. */
     ECHO,
-    /** A node to which the sender has passed on the receiver's calls, on a link that has now broken. */
+    /** A node to which the sender passed on the receiver's calls, on a link that broke. Or itself, if its replies were on one. */
     LINK_CLOSED,
     /** A step in accepting the sender's epoch, or the receiver's. */
     HANDSHAKE,
@@ -54,7 +54,7 @@ public enum Topic {
 
     boolean passesJunctions() {
         return switch (this) {
-            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP, PROBE, ECHO -> true;
+            case CALLS, REPLIES, SHARED_REPLIES, WHO_LEADS, LEADERSHIP, PROBE, ECHO, LINK_CLOSED -> true;
             default -> false;
         };
     }

@@ -152,9 +152,9 @@ public final class Router {
         searchWhere(route -> junctions.leadsThrough(route.primary, peer));
     }
 
-    /** A junction has lost its link to the node. */
+    /** A junction has lost its link to the node, or the node itself the one that its replies took. */
     public void onLinkClosedAt(int junction, int node) {
-        searchWhere(route -> route.primary == node && junctions.leadsThrough(node, junction));
+        searchWhere(route -> route.primary == node && (junction == node || junctions.leadsThrough(node, junction)));
     }
 
     private void searchWhere(Predicate<Route> isBroken) {

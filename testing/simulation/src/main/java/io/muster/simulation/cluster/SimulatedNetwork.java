@@ -114,7 +114,7 @@ public final class SimulatedNetwork {
         }
     }
 
-    void tellClosed(Machine closer, Machine peer) {
+    public void tellClosed(Machine closer, Machine peer) {
         deliverInOrder(new Packet(closer, peer, Lane.CONTROL, null));
     }
 
