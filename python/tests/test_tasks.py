@@ -184,10 +184,10 @@ def test_a_late_write_aborts_a_set_that_is_already_done(client):
         client.tasks("t", 1).wait()
 
 
-def test_a_worker_that_has_lost_a_write_fails_though_its_set_has_ended(client):
+def test_a_worker_that_has_lost_a_write_fails_without_hearing_from_its_set(client):
     tasks = iter(client.tasks("t", 1))
     with next(tasks) as task:
-        pass
+        task.leave()  # So that it asks the set nothing more.
     with pytest.raises(RuntimeError, match="was lost"):
         task.counter("c").add()
     with pytest.raises(DidNotHappenError, match=r"ABORTED.*task 0 wrote to c"):
