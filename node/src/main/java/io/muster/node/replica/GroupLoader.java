@@ -108,7 +108,7 @@ final class GroupLoader {
         }
         group.replica.restore(
                 new Entry(entry.term(), entry.bytes()), recordOf(id).hardState().commit());
-        group.applyCommitted(Long.MAX_VALUE);
+        group.applier.applyAll();
         untrimmedBytes += entry.bytes().length;
         if (untrimmedBytes >= TRIM_EVERY_BYTES) {
             untrimmedBytes = 0;
@@ -145,7 +145,7 @@ final class GroupLoader {
         Log log = new Log(start.header().position(), start.header().membership());
         GroupRecord current = hasSnapshot ? GroupRecord.of(GroupRecord.Base.SNAPSHOT, record.hardState()) : record;
         GroupReplica group = groups.add(id, current, log, start.state(), true);
-        group.pieces.restore(start.header().pieces());
+        group.applier.pieces.restore(start.header().pieces());
         if (start.parent() != null) {
             start.parent().dependants.add(group);
         }

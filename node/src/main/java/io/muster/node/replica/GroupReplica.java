@@ -3,16 +3,12 @@ package io.muster.node.replica;
 import static io.muster.protocol.Invariants.invariant;
 
 import io.muster.node.entry.Commands;
-import io.muster.node.entry.EntryBatch;
 import io.muster.node.entry.LazyState;
-import io.muster.node.entry.Pieces;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.GroupRecord;
-import io.muster.node.relay.LoneCaller;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
-import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Leader;
 import io.muster.replication.Log;
@@ -20,7 +16,6 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.Replica;
 import io.muster.state.api.GroupState;
-import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import io.muster.storage.Store;
 import java.util.ArrayList;
@@ -30,24 +25,15 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** This node's replica of one group: its Raft, its state, and the applying of one to the other. */
+/** This node's replica of one group: its Raft, its state and its role. */
 public final class GroupReplica {
-    /** A follower that is catching up applies no more than this in a turn, so that other groups are not held up. */
-    private static final long APPLIED_BYTES_PER_TURN = 1 << 20;
-
-    /** After so much has been applied, the commit is saved and announced, since what is not known to be committed stays in memory. */
-    private static final long COMMIT_NOTICE_BYTES = 1 << 20;
-
-    /** A few bytes of sparse vectors can ask for so much room, which is slow to fill. They ask before they run. */
-    private static final long SLOW_GROWTH_BYTES = 32 << 20;
-
     public final int id;
     public final Replica replica;
     final GroupHost host;
     final DigestAudit audit;
     final LeadershipNotices notices;
     final RoomOffer offer = new RoomOffer();
-    final Pieces pieces = new Pieces();
+    final EntryApplier applier;
 
     /** Groups split off this one whose state is on disk only as this one's snapshot and log. */
     public final List<GroupReplica> dependants = new ArrayList<>();
@@ -59,17 +45,11 @@ public final class GroupReplica {
     private final ReplicaServices services;
     private final Replicas groups;
     private final LongCalls longCalls;
-    private final SplitEntries splits;
 
     private @Nullable LazyState state;
     private @Nullable Primary primary;
-    private long appliedIndex;
     private long savedIndex;
-    private long unnoticedBytes;
     private boolean missedTick;
-
-    /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
-    private boolean wentAside;
 
     GroupReplica(
             ReplicaServices services,
@@ -84,12 +64,12 @@ public final class GroupReplica {
         longCalls = new LongCalls(services);
         this.id = id;
         this.state = state == null ? null : groups.hold(state);
-        appliedIndex = savedIndex = log.base().index();
+        savedIndex = log.base().index();
+        applier = new EntryApplier(services, groups, this, savedIndex);
         host = new GroupHost(services, groups, id, offer, record);
         replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
         audit = new DigestAudit(services, groups, this);
         notices = new LeadershipNotices(services, groups, this);
-        splits = new SplitEntries(services, groups, this);
     }
 
     public int id() {
@@ -97,7 +77,7 @@ public final class GroupReplica {
     }
 
     public long appliedIndex() {
-        return appliedIndex;
+        return applier.index;
     }
 
     public long commitIndex() {
@@ -154,7 +134,7 @@ public final class GroupReplica {
                 replica.hardState().lost() || groups.trust.isRefused(),
                 groups.trust.isCopy(),
                 size.restoring(),
-                appliedIndex,
+                applier.index,
                 callsServed,
                 size.objects(),
                 size.waiters(),
@@ -164,7 +144,7 @@ public final class GroupReplica {
     /** Whether the replica has lost nothing, and has applied any split from before its recovery. */
     boolean isSound() {
         HardState hardState = replica.hardState();
-        return state != null && !hardState.lost() && appliedIndex >= hardState.trustedAfter();
+        return state != null && !hardState.lost() && applier.index >= hardState.trustedAfter();
     }
 
     void loseTrust(boolean dataLost) {
@@ -211,7 +191,7 @@ public final class GroupReplica {
                     .of(from, now)
                     .onOffer(report.pace(), now + services.settings().timing().electionMillis());
             if (report.wantsSnapshot() && !ack.accepted()) {
-                replica.log().trimThrough(appliedIndex); // It can take only a snapshot, once that is small enough.
+                replica.log().trimThrough(applier.index); // It can take only a snapshot, once that is small enough.
             }
         }
     }
@@ -247,7 +227,7 @@ public final class GroupReplica {
     }
 
     long unappliedBytes() {
-        return replica.log().bytesAfter(appliedIndex) - replica.log().bytesAfter(replica.commit());
+        return replica.log().bytesAfter(applier.index) - replica.log().bytesAfter(replica.commit());
     }
 
     void replicate() {
@@ -259,24 +239,21 @@ public final class GroupReplica {
         replica.flush();
     }
 
-    /** Applies a slice of what is committed: a small one, so that the links are soon looked at again, unless behind. */
+    /** The turn after a slow entry is for all that has waited, before the next takes the state away again. */
     void apply() {
-        if (wentAside && !isBusy()) {
-            wentAside = false;
-            state(); // This turn is for all that has waited, before the next slow entry takes the state away again.
+        if (applier.takeStateBack()) {
             if (missedTick && primary != null) {
                 missedTick = false;
                 primary.tick(state());
             }
         } else {
-            applyCommitted(Math.clamp(unappliedBytes() / 8, EntryBatch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
+            applier.applySlice();
         }
         if (primary != null && !isBusy()) {
             callsServed +=
                     primary.serveReads(state(), groups.runs) + lazyState().takeCallsServed();
         }
-        if (unnoticedBytes >= COMMIT_NOTICE_BYTES) {
-            unnoticedBytes = 0;
+        if (applier.takeCommitNotice()) {
             replica.saveCommit();
             if (primary != null) {
                 primary.leader.announceCommit();
@@ -284,41 +261,12 @@ public final class GroupReplica {
         }
         proposeOutcomes();
         replica.flush();
-        replica.log().trimThrough(Math.min(appliedIndex, replica.trimIndex()));
+        replica.log().trimThrough(Math.min(applier.index, replica.trimIndex()));
     }
 
     /** Whether the next turn may find something to do even if no message comes. */
     boolean isWaiting() {
-        return replica.awaitsDisk() || wentAside || (primary != null && primary.hasWork());
-    }
-
-    /** Unless it is to apply everything, it stops at a slow entry. */
-    void applyCommitted(long maxBytes) {
-        for (long bytes = 0; appliedIndex < replica.commit() && bytes < maxBytes; ) {
-            if (maxBytes != Long.MAX_VALUE && wentAside) {
-                return;
-            }
-            Entry entry = replica.log().entryAt(++appliedIndex);
-            bytes += entry.bytes().length;
-            unnoticedBytes += entry.bytes().length;
-            pieces.dropUnlessOfTerm(entry.term());
-            switch (entry.kind()) {
-                case Commands.PIECE -> pieces.add(entry);
-                case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
-                case Commands.CALLS -> applyCalls(entry);
-                case Commands.SPLIT -> splits.applySplit(entry);
-                case Commands.LEGACY_CEDE -> splits.applyCession(entry);
-                case Commands.ROUNDS ->
-                    state().applyOutcomes(entry.body(), primary == null ? Replies.NONE : services.replies());
-                case Commands.AUDIT -> groups.snapshots.audit(this);
-                default ->
-                    invariant(
-                            entry.kind() < Entry.FIRST_COMMAND,
-                            "the entry's kind is known",
-                            entry.kind(),
-                            appliedIndex);
-            }
-        }
+        return replica.awaitsDisk() || applier.wentAside() || (primary != null && primary.hasWork());
     }
 
     /**
@@ -328,7 +276,7 @@ public final class GroupReplica {
     void applySplitsOf(Membership committed) {
         noticeLeadership();
         replica.commitSplitsOf(committed);
-        applyCommitted(Long.MAX_VALUE);
+        applier.applyAll();
     }
 
     /** Makes a finished snapshot of this replica's own state its base on disk. */
@@ -342,8 +290,8 @@ public final class GroupReplica {
         replica.install(header.position(), header.membership());
         state = null; // Both may not fit.
         state = groups.hold(restored.get());
-        appliedIndex = header.position().index();
-        pieces.restore(header.pieces());
+        applier.index = header.position().index();
+        applier.pieces.restore(header.pieces());
         groups.activate(this);
     }
 
@@ -380,33 +328,6 @@ public final class GroupReplica {
             if (leader != null && rounds != null) {
                 leader.propose(Commands.rounds(rounds));
             }
-        }
-    }
-
-    private void applyCalls(Entry entry) {
-        groups.loneCaller.onCall(
-                LoneCaller.originOf(Commands.Calls.read(entry).envelopes()),
-                services.clock().now());
-        LazyState lazy = lazyState();
-        Replies replies = primary == null ? Replies.NONE : services.replies();
-        boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
-                || offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
-        if (isSlow && !groups.isLoading()) {
-            lazy.applyAside(List.of(entry), replies);
-            wentAside = true;
-        } else if (primary == null && !groups.isLoading() && lazy.hasRoom()) {
-            lazy.defer(entry);
-        } else {
-            lazy.applyNow(entry, replies);
-        }
-    }
-
-    private void applyPieces(List<Entry> all) {
-        if (groups.isLoading()) {
-            lazyState().applyNow(Pieces.join(all), Replies.NONE);
-        } else {
-            lazyState().applyAside(all, primary == null ? Replies.NONE : services.replies());
-            wentAside = true;
         }
     }
 

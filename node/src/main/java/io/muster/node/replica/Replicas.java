@@ -198,7 +198,7 @@ public final class Replicas {
             activate(group);
             LazyState.Size size = group.size();
             stateBytes += size.bytes();
-            pieceBytes += group.pieces.bytes();
+            pieceBytes += group.applier.pieces.bytes();
             group.offer.observe(size.charges(), now);
             offers.add(group.offer);
             long snapshotBytes = services.store().snapshotBytes(group.id);

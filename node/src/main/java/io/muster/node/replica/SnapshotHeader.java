@@ -25,7 +25,9 @@ record SnapshotHeader(LogPosition position, Membership membership, List<Entry> p
     static SnapshotHeader of(GroupReplica group) {
         Log log = group.replica.log();
         return new SnapshotHeader(
-                log.positionAt(group.appliedIndex()), log.membershipAt(group.appliedIndex()), group.pieces.toList());
+                log.positionAt(group.appliedIndex()),
+                log.membershipAt(group.appliedIndex()),
+                group.applier.pieces.toList());
     }
 
     byte[] encode() {

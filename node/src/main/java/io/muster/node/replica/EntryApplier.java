@@ -1,0 +1,130 @@
+package io.muster.node.replica;
+
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.node.entry.Commands;
+import io.muster.node.entry.EntryBatch;
+import io.muster.node.entry.LazyState;
+import io.muster.node.entry.Pieces;
+import io.muster.node.relay.LoneCaller;
+import io.muster.replication.Entry;
+import io.muster.state.core.Replies;
+import java.util.List;
+
+/** Gives one replica's committed entries to its state, each by its kind and on the thread that suits its cost. */
+final class EntryApplier {
+    /** A follower that is catching up applies no more than this in a turn, so that other groups are not held up. */
+    private static final long APPLIED_BYTES_PER_TURN = 1 << 20;
+
+    /** After so much has been applied, the commit is saved and announced, since what is not known to be committed stays in memory. */
+    private static final long COMMIT_NOTICE_BYTES = 1 << 20;
+
+    /** A few bytes of sparse vectors can ask for so much room, which is slow to fill. They ask before they run. */
+    private static final long SLOW_GROWTH_BYTES = 32 << 20;
+
+    final Pieces pieces = new Pieces();
+
+    /** Of the last entry that has been applied, or left to the other thread. */
+    long index;
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private final GroupReplica group;
+    private final SplitEntries splits;
+    private long unnoticedBytes;
+
+    /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
+    private boolean wentAside;
+
+    EntryApplier(ReplicaServices services, Replicas groups, GroupReplica group, long index) {
+        this.services = services;
+        this.groups = groups;
+        this.group = group;
+        this.index = index;
+        splits = new SplitEntries(services, groups, group);
+    }
+
+    boolean wentAside() {
+        return wentAside;
+    }
+
+    /** Returns whether the other thread has just finished a slow entry. The state is then the node thread's again. */
+    boolean takeStateBack() {
+        if (!wentAside || group.isBusy()) {
+            return false;
+        }
+        wentAside = false;
+        group.state();
+        return true;
+    }
+
+    /** Returns whether it is time to save and announce the commit. */
+    boolean takeCommitNotice() {
+        boolean due = unnoticedBytes >= COMMIT_NOTICE_BYTES;
+        unnoticedBytes = due ? 0 : unnoticedBytes;
+        return due;
+    }
+
+    /** A small slice, so that the links are soon looked at again, unless the replica is behind. */
+    void applySlice() {
+        applyCommitted(Math.clamp(group.unappliedBytes() / 8, EntryBatch.ENTRY_BYTES, APPLIED_BYTES_PER_TURN));
+    }
+
+    void applyAll() {
+        applyCommitted(Long.MAX_VALUE);
+    }
+
+    /** Unless it is to apply everything, it stops at a slow entry. */
+    private void applyCommitted(long maxBytes) {
+        for (long bytes = 0; index < group.replica.commit() && bytes < maxBytes; ) {
+            if (maxBytes != Long.MAX_VALUE && wentAside) {
+                return;
+            }
+            Entry entry = group.replica.log().entryAt(++index);
+            bytes += entry.bytes().length;
+            unnoticedBytes += entry.bytes().length;
+            pieces.dropUnlessOfTerm(entry.term());
+            switch (entry.kind()) {
+                case Commands.PIECE -> pieces.add(entry);
+                case Commands.LAST_PIECE -> applyPieces(pieces.take(entry));
+                case Commands.CALLS -> applyCalls(entry);
+                case Commands.SPLIT -> splits.applySplit(entry);
+                case Commands.LEGACY_CEDE -> splits.applyCession(entry);
+                case Commands.ROUNDS -> group.state().applyOutcomes(entry.body(), replies());
+                case Commands.AUDIT -> groups.snapshots.audit(group);
+                default ->
+                    invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);
+            }
+        }
+    }
+
+    private void applyCalls(Entry entry) {
+        groups.loneCaller.onCall(
+                LoneCaller.originOf(Commands.Calls.read(entry).envelopes()),
+                services.clock().now());
+        LazyState lazy = group.lazyState();
+        boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
+                || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
+        if (isSlow && !groups.isLoading()) {
+            lazy.applyAside(List.of(entry), replies());
+            wentAside = true;
+        } else if (!group.isPrimary() && !groups.isLoading() && lazy.hasRoom()) {
+            lazy.defer(entry);
+        } else {
+            lazy.applyNow(entry, replies());
+        }
+    }
+
+    private void applyPieces(List<Entry> all) {
+        if (groups.isLoading()) {
+            group.lazyState().applyNow(Pieces.join(all), Replies.NONE);
+        } else {
+            group.lazyState().applyAside(all, replies());
+            wentAside = true;
+        }
+    }
+
+    private Replies replies() {
+        return group.isPrimary() ? services.replies() : Replies.NONE;
+    }
+}

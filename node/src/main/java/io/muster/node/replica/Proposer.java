@@ -1,0 +1,189 @@
+package io.muster.node.replica;
+
+import io.muster.node.combine.PrimaryCombiner;
+import io.muster.node.entry.Commands;
+import io.muster.node.entry.EntryBatch;
+import io.muster.node.env.NodeClock;
+import io.muster.protocol.ByteWriter;
+import io.muster.replication.Leader;
+import io.muster.state.core.Room;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.function.Supplier;
+
+/** Makes log entries of the writes that a primary has taken: small ones in batches, and bulk as there is room for it. */
+final class Proposer {
+    /** While this many batches await their commit, calls gather: so batches grow with load, without a timer. */
+    private static final int BATCHES_IN_FLIGHT = 2;
+
+    private static final int PIECES_IN_FLIGHT = 4;
+
+    /** A batch takes this part of the totals that wait, so that most stay open for the nodes that are still sending. */
+    private static final int TOTALS_PARTS = 4;
+
+    private static final int LEAST_TOTALS_BYTES = 128 << 10;
+
+    final HeldCalls held = new HeldCalls(this::gather);
+    final PrimaryCombiner totals;
+
+    private final ReplicaServices services;
+    private final GroupReplica group;
+    private final Leader leader;
+    private final Supplier<Room> room;
+    private final LogWindow.User window;
+    private final EntryBatch gathered = new EntryBatch();
+    private final BulkCalls bulk = new BulkCalls();
+
+    /** The last index of each batch that is not known to be committed. */
+    private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
+
+    private long lastProposalAt;
+    private long lastTotalsIndex;
+
+    Proposer(ReplicaServices services, GroupReplica group, Leader leader, Supplier<Room> room) {
+        this.services = services;
+        this.group = group;
+        this.leader = leader;
+        this.room = room;
+        window = services.logWindow().new User();
+        totals = new PrimaryCombiner(services.clock()::nanos);
+        lastProposalAt = services.clock().now();
+    }
+
+    boolean hasWork() {
+        return !gathered.isEmpty() || held.bytes() > 0 || !bulk.isEmpty() || !totals.isEmpty();
+    }
+
+    boolean hasGathered() {
+        return !gathered.isEmpty();
+    }
+
+    long lastProposalAt() {
+        return lastProposalAt;
+    }
+
+    /** The writes that have been taken and not yet applied. */
+    long queuedBytes() {
+        return totals.bytes() + held.bytes() + bulk.bytes() + gathered.bytes() + unappliedBytes();
+    }
+
+    /** Those of them that a new run of this length would not wait for. */
+    long bytesPassedBy(int length) {
+        return length >= Primary.BULK_BYTES || isLong(length)
+                ? 0
+                : bulk.bytes() + group.lazyState().asideBytes();
+    }
+
+    /** For the primary's own calls, which no pace holds back. */
+    void addOwn(byte[] call) {
+        gathered.add(call, 0, call.length);
+    }
+
+    void onApplied() {
+        window.onApplied(group.appliedIndex());
+    }
+
+    void proposeIfFull() {
+        if (gathered.isFull() && leader.acceptsProposals()) {
+            proposeGathered();
+        }
+    }
+
+    void propose() {
+        while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
+            batchEnds.dequeueLong();
+        }
+        if (leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
+            if (!totals.isEmpty() && bulk.isEmpty() && !held.holdsBulk()) {
+                gatherTotals();
+            }
+            if (!gathered.isEmpty()) {
+                proposeGathered();
+            }
+        }
+        int pieceBytes = services.settings().pieceBytes();
+        while (!bulk.isEmpty()
+                && leader.acceptsProposals()
+                && hasRoomForBulk()
+                && window.admits(bulk.nextBytes(pieceBytes), group.replica.log().lastIndex() + 1)) {
+            bulk.takeNext(pieceBytes, this::proposeBulk);
+        }
+    }
+
+    private long unappliedBytes() {
+        return group.replica.log().bytesAfter(group.appliedIndex())
+                + group.lazyState().asideBytes();
+    }
+
+    /** Bulk is let in by the time that it will take. Pieces take none, and go as fast as they are committed. */
+    private boolean hasRoomForBulk() {
+        if (bulk.isWithinRun()) {
+            long uncommittedBytes = group.replica.log().bytesAfter(group.replica.commit());
+            return uncommittedBytes
+                    < (long) PIECES_IN_FLIGHT * services.settings().pieceBytes();
+        }
+        return !group.lazyState().cost.isBacklog(unappliedBytes() + gathered.bytes());
+    }
+
+    /** Each run becomes an entry, which is applied in one go. */
+    private void gatherTotals() {
+        boolean idle = !totals.hasFinished() && lastTotalsIndex <= group.replica.commit();
+        long wanted = Math.max(LEAST_TOTALS_BYTES, totals.bytes() / TOTALS_PARTS);
+        for (boolean more = true; more && wanted > 0; ) {
+            ByteWriter run = new ByteWriter();
+            while (more && run.size() < EntryBatch.ENTRY_BYTES) {
+                more = totals.takeNext(run, idle);
+            }
+            if (!run.isEmpty()) {
+                lastTotalsIndex = group.replica.log().lastIndex() + 1; // First, as a large run is proposed at once.
+                held.add(run.array(), 0, run.size());
+            }
+            wanted = services.logWindow().holdsBack(run.size()) ? 0 : wanted - run.size();
+        }
+    }
+
+    /** A large run would be proposed at once anyway, so it is spared the copy. */
+    private void gather(byte[] bytes, int offset, int length) {
+        if (isLong(length)
+                || services.logWindow().holdsBack(length)
+                || (length >= Primary.BULK_BYTES && (!bulk.isEmpty() || !hasRoomForBulk()))) {
+            bulk.add(bytes, offset, length);
+            return;
+        }
+        if (length < EntryBatch.FULL_BYTES || !leader.acceptsProposals()) {
+            gathered.add(bytes, offset, length);
+            return;
+        }
+        if (!gathered.isEmpty()) {
+            proposeGathered();
+        }
+        leader.propose(entryOf(room.get(), bytes, offset, offset + length));
+        batchEnds.enqueue(group.replica.log().lastIndex());
+    }
+
+    private boolean isLong(int length) {
+        return length > 2 * services.settings().pieceBytes();
+    }
+
+    private void proposeBulk(BulkCalls.Run run, int from, int to) {
+        if (to < run.length()) {
+            leader.propose(Commands.piece(run.bytes(), run.offset() + from, run.offset() + to));
+        } else {
+            byte[] calls = entryOf(room.get(), run.bytes(), run.offset() + from, run.offset() + to);
+            leader.propose(from == 0 ? calls : Commands.asLastPiece(calls));
+        }
+    }
+
+    /** Even if nothing has gathered, as an empty entry moves the group's clock. */
+    void proposeGathered() {
+        Room offered = room.get();
+        gathered.drainTo((calls, from, to) -> leader.propose(entryOf(offered, calls, from, to)));
+        batchEnds.enqueue(group.replica.log().lastIndex());
+    }
+
+    private byte[] entryOf(Room offered, byte[] calls, int from, int to) {
+        NodeClock clock = services.clock();
+        long elapsedMillis = clock.now() - lastProposalAt;
+        lastProposalAt = clock.now();
+        return Commands.calls(elapsedMillis, clock.clusterTime(), offered, calls, from, to);
+    }
+}
