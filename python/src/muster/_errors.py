@@ -37,6 +37,7 @@ class Status(IntEnum):
     RESEND = 68
     RESEND_ALONE = 69
     REPEATED = 70
+    LOCKED = 71
 
 
 FIRST_UNKNOWN = 32

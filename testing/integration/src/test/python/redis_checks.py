@@ -144,6 +144,29 @@ def keeps_order_across_keys(port):
     assert [writer.read_response() for _ in range(1000)] == [n // 2 + 1 for n in range(1000)]
 
 
+def keeps_order_among_writes_of_many_keys(port):
+    """Two pipelines raise the keys from the first to the last, with reads of their own and a large value on the way."""
+    keys = [f"step{i}" for i in range(60)]
+    reader = redis.Redis(port=port)
+    reader.set("step-long", "x" * 100_000)
+    commands = [*(("INCR", key) for key in keys), ("GET", keys[0]), ("STRLEN", "step-long"), ("HGET", keys[1], "f")]
+    writers = [redis.Connection(port=port) for _ in range(2)]
+    for writer in writers:
+        writer.send_packed_command(writer.pack_commands(commands * 40))
+    later = 0
+    while later < 80:
+        first, second = sorted(random.sample(range(len(keys)), 2))
+        later, earlier = int(reader.get(keys[second]) or 0), int(reader.get(keys[first]) or 0)
+        assert earlier >= later, (first, second, earlier, later)
+    given = []
+    for writer in writers:
+        for _ in range(40):
+            given.append([writer.read_response() for _ in keys])
+            assert int(writer.read_response()) >= given[-1][0] and writer.read_response() == 100_000
+            refused(writer.read_response, "WRONGTYPE")
+    assert all(sorted(counts) == list(range(1, 81)) for counts in zip(*given))
+
+
 def keeps_order_among_reads_of_many_keys(port):
     """The keys are raised from the last to the first, so no read may be behind the one before it."""
     keys = [f"wave{i}" for i in range(40)]

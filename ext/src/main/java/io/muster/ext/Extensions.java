@@ -6,6 +6,7 @@ import io.muster.ext.deployed.Programs;
 import io.muster.ext.deployed.UserCalls;
 import io.muster.ext.deployed.UserType;
 import io.muster.ext.redis.RedisCall;
+import io.muster.ext.redis.WaveCall;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
 import io.muster.state.api.Divergence;
@@ -43,7 +44,12 @@ public final class Extensions implements Extension {
         return new UserCalls(group, programs) {
             @Override
             public boolean claims(CallView call) {
-                return RedisCall.handles(call) || super.claims(call);
+                return RedisCall.handles(call) || (WaveCall.handles(call) && !call.isRead()) || super.claims(call);
+            }
+
+            @Override
+            public boolean passesLocks(CallView call) {
+                return WaveCall.handles(call);
             }
 
             @Override
@@ -58,10 +64,13 @@ public final class Extensions implements Extension {
 
             @Override
             public boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
-                if (!RedisCall.handles(call)) {
+                if (RedisCall.handles(call)) {
+                    new RedisCall(group, space, key, full, replies).run(call);
+                } else if (WaveCall.handles(call)) {
+                    WaveCall.apply(group, space, call, key, full, replies);
+                } else {
                     return super.apply(space, call, key, full, replies);
                 }
-                new RedisCall(group, space, key, full, replies).run(call);
                 return true;
             }
         };

@@ -31,6 +31,7 @@ import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.tasks.BatchRecovery;
+import io.muster.node.tasks.Reminders;
 import io.muster.placement.Housekeeper;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
@@ -81,6 +82,7 @@ public final class Node {
     private final HomeCombiner homeCombiner;
     private final AttemptBatchers taskBatchers;
     private final BatchRecovery batchRecovery;
+    private final Reminders reminders;
     private final JunctionCombiner combining;
     private final Router router;
     private final ShortcutOffers offers = new ShortcutOffers();
@@ -154,6 +156,7 @@ public final class Node {
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
         batchRecovery = new BatchRecovery(taskBatchers, ownRelay.taskPort(), groups::abandonedBatches);
+        reminders = new Reminders(ownRelay.taskPort(), groups::reminders);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
@@ -362,6 +365,7 @@ public final class Node {
         fencing.tick();
         floorSweep.tick(now, condition.stateBytes());
         batchRecovery.tick(now);
+        reminders.tick(now);
         pressureWatch.tick(now);
         if (outside.store().written() != writtenAtLastTick || readiness.isStopping() || housekeeper.isPlanning()) {
             writtenAtLastTick = outside.store().written();

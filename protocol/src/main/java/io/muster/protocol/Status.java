@@ -52,7 +52,9 @@ public enum Status {
     /** Between nodes only: the same, when it must not be combined. A node's total that gets this is sent again by itself. */
     RESEND_ALONE(69, Outcome.SEND_AGAIN),
     /** Between nodes only: the answer that follows is from the call's record, though it was sent as new. */
-    REPEATED(70, Outcome.SEND_AGAIN);
+    REPEATED(70, Outcome.SEND_AGAIN),
+    /** Between nodes only: the object is locked, most likely for a few milliseconds. */
+    LOCKED(71, Outcome.SEND_AGAIN);
 
     /** What a caller may conclude. Codes 1-31, 32-63 and 64 up fall in the last three classes. */
     public enum Outcome {

@@ -9,6 +9,7 @@ import io.muster.state.apply.StagedWrites;
 import io.muster.state.apply.StateMachine;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.Intent;
 import io.muster.state.snapshot.SnapshotRestorer;
 import io.muster.state.types.TypeTable;
 import java.util.List;
@@ -32,7 +33,8 @@ public final class GroupStates implements GroupState.Factory {
         if (forgetAfterMillis <= 0 || forgetAfterMillis > GroupClocks.MAX_MILLIS) {
             throw new IllegalArgumentException("clients cannot be forgotten after " + forgetAfterMillis + " ms");
         }
-        this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE)).toList();
+        this.types = Stream.concat(types.stream(), Stream.of(StagedWrites.TYPE, Intent.PLAIN, Intent.LOCKING))
+                .toList();
         this.forgetAfterMillis = forgetAfterMillis;
         this.extension = extension;
     }

@@ -95,6 +95,10 @@ public enum RedisCommand {
         return effect == READS;
     }
 
+    boolean mayShowValues(byte[][] words) {
+        return onlyReads() || this == GETSET || this == GETDEL || (this == SET && words.length > 3);
+    }
+
     /** The keys among the words. Throws {@link RedisError} if the words cannot make this command. */
     public List<byte[]> keysOf(byte[][] words) {
         boolean unpaired = shape == (words.length % 2 == 0 ? Shape.KEY_PAIRS : Shape.FIELD_PAIRS);

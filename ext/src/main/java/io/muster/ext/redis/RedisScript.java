@@ -80,6 +80,13 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         return Values.result(List.of(ran, replies.toArray()));
     }
 
+    /** Returns the reply. */
+    byte[] runStep(int place, Keyspace space) {
+        Resp reply = new Resp(new ByteWriter(), version);
+        run(steps.get(place), space, reply);
+        return reply.out().toArray();
+    }
+
     private int runSome(Keyspace space, ByteWriter replies) {
         Resp reply = new Resp(new ByteWriter(), version);
         int ran = 0;

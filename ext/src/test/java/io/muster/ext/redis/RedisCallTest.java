@@ -127,17 +127,19 @@ class RedisCallTest {
                 .strip();
     }
 
+    static RedisScript.Step stepOf(String line) {
+        byte[][] words =
+                Arrays.stream(line.split(" ")).map(word -> word.getBytes(UTF_8)).toArray(byte[][]::new);
+        return new RedisScript.Step(RedisCommand.named(Scalars.keyword(words[0])), words);
+    }
+
     private static CallView script(Caller caller, boolean whole, String... commands) {
         return script(caller, RedisScript.METHOD, whole, commands);
     }
 
     private static CallView script(Caller caller, String method, boolean whole, String... commands) {
-        List<RedisScript.Step> steps = Arrays.stream(commands)
-                .map(line -> Arrays.stream(line.split(" "))
-                        .map(word -> word.getBytes(UTF_8))
-                        .toArray(byte[][]::new))
-                .map(words -> new RedisScript.Step(RedisCommand.named(Scalars.keyword(words[0])), words))
-                .toList();
+        List<RedisScript.Step> steps =
+                Arrays.stream(commands).map(RedisCallTest::stepOf).toList();
         ByteWriter out =
                 new ByteWriter().raw(caller.call(RedisScript.TYPE, "k", method).bytes());
         new RedisScript(2, whole, steps).write(out);

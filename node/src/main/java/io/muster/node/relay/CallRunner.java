@@ -213,6 +213,7 @@ final class CallRunner {
                 call.session().combining.onRefused(status == Status.RESEND_ALONE, home.nowMillis());
                 end(call, SEND_AGAIN, 0, SEND_AGAIN.length);
             }
+            case LOCKED -> sender.onLocked(call);
             default -> sender.defer(call);
         }
     }

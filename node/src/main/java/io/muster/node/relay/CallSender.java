@@ -8,6 +8,8 @@ final class CallSender {
     /** Known losses cause a resend at once. This guards against the rest, and doubles up to the next. */
     private static final long FIRST_RESEND_MILLIS = 1000;
 
+    private static final long USUAL_LOCK_MILLIS = 50;
+
     private static final long LAST_RESEND_MILLIS = 8000;
 
     /** The guard slows down among very many waiting calls, to about this many resends. */
@@ -55,6 +57,15 @@ final class CallSender {
         long pause = Math.clamp((now - call.receivedAt) / 2, 5, FIRST_RESEND_MILLIS / 2);
         call.resendAt = now + pause + random.nextLong(pause);
         call.deferred = hasPutOff = true;
+    }
+
+    /** A pipeline locks the object again within milliseconds, so a call that paused could miss its turn time after time. */
+    void onLocked(PendingCall call) {
+        if (call.isSmall() && call.share != Share.WAITING && home.nowMillis() - call.receivedAt < USUAL_LOCK_MILLIS) {
+            send(call, true);
+        } else {
+            defer(call);
+        }
     }
 
     /** The total was in a sum that could not run. If it may be at fault it goes alone, or the next sum would be spoiled too. */

@@ -18,6 +18,8 @@ import io.muster.replication.Membership;
 import io.muster.replication.RaftMessage;
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.GroupState;
+import io.muster.state.api.Reminder;
+import io.muster.state.api.StateView;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,6 +28,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,10 +118,18 @@ public final class Replicas {
     }
 
     public List<AbandonedBatch> abandonedBatches() {
+        return askPrimaries(StateView::abandonedBatches);
+    }
+
+    public List<Reminder> reminders() {
+        return askPrimaries(StateView::reminders);
+    }
+
+    private <T> List<T> askPrimaries(Function<StateView, List<T>> question) {
         return all().stream()
                 .filter(group -> group.isPrimary() && group.hasState())
                 .filter(group -> !group.isBusy())
-                .flatMap(group -> group.state().view().abandonedBatches().stream())
+                .flatMap(group -> question.apply(group.state().view()).stream())
                 .toList();
     }
 

@@ -20,16 +20,10 @@ final class ReadWaves {
 
     private static final int LEAST_READS = 8;
     private static final int MOST_READS = 128;
-    private static final int MOST_BYTES = 64 << 10;
-    private static final int LONGEST_REST = 1024;
 
     private final RedisCaller first;
     private final List<RedisCaller> callers = new ArrayList<>();
-    private int mostReads = LEAST_READS;
-    /** After waves that gained nothing, so many are left out, since the keys are probably large or ever changing. */
-    private int rest;
-
-    private int restLeft;
+    private final WaveSize size = new WaveSize(LEAST_SLOTS, LEAST_READS, LEAST_READS, MOST_READS);
     private int unanswered;
 
     ReadWaves(RedisCaller first) {
@@ -38,27 +32,9 @@ final class ReadWaves {
 
     /** The reads at the head of the queue, or none if waves would not help. */
     List<RedisScript.Step> choose(Iterable<RedisRequest> queue) {
-        List<RedisScript.Step> reads = new ArrayList<>();
-        int slots = 0;
-        int lastSlot = RedisRequest.NO_SLOT;
-        int weight = 0;
-        for (RedisRequest request : queue) {
-            weight += request.weight;
-            if (request.step == null
-                    || !request.step.command().onlyReads()
-                    || reads.size() == mostReads
-                    || weight > MOST_BYTES) {
-                break;
-            }
-            reads.add(request.step);
-            slots += request.slot == lastSlot ? 0 : 1;
-            lastSlot = request.slot;
-        }
-        if (slots >= LEAST_SLOTS && restLeft == 0) {
-            return reads;
-        }
-        restLeft = Math.max(0, restLeft - 1);
-        return List.of();
+        return size.choose(queue, step -> step.command().onlyReads()).stream()
+                .map(request -> Objects.requireNonNull(request.step))
+                .toList();
     }
 
     /** Gives the replies of as many reads, from the first on, as can be trusted. The others have not happened. */
@@ -68,7 +44,7 @@ final class ReadWaves {
                 protocol,
                 earlier -> peek(reads.subList(0, earlier.size()), protocol, later -> {
                     List<byte[]> replies = trusted(earlier, later);
-                    adapt(reads.size(), replies.size());
+                    size.adapt(reads.size(), replies.size());
                     then.accept(replies);
                 }));
     }
@@ -92,12 +68,6 @@ final class ReadWaves {
             }
         }
         return replies;
-    }
-
-    private void adapt(int asked, int trusted) {
-        mostReads = Math.clamp(2L * (trusted == asked ? mostReads : trusted), LEAST_READS, MOST_READS);
-        rest = trusted >= LEAST_SLOTS ? 0 : Math.clamp(2L * rest, LEAST_READS, LONGEST_REST);
-        restLeft = rest;
     }
 
     /** Gives the answers up to the first that failed or was too long. */

@@ -14,13 +14,13 @@ import io.muster.protocol.Status;
 import io.muster.server.client.RelayHost;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one connection's calls, one at a time, under a generated id of its own: so the relay can send them again
+ * Makes one connection's calls, one at a time, under a generated id: so the relay can send them again
  * through a failover, and they still run once. Owned by the relay's thread.
  */
 final class RedisCaller implements Connection {
@@ -32,7 +32,7 @@ final class RedisCaller implements Connection {
 
     private final RelayHost host;
     private final Runnable afterAnswer;
-    private final UUID id = UUID.randomUUID();
+    private final CallNumbers numbers;
     private @Nullable Role role;
     private @Nullable Session session;
     private @Nullable Call underWay;
@@ -44,13 +44,18 @@ final class RedisCaller implements Connection {
     private boolean withdrawable;
 
     private @Nullable Receipt owed;
-    private long sequence;
+    private long sequence = CallNumbers.NONE;
     private int attempts;
 
     /** {@code answer} gets the status and a reader of what follows it. */
     private record Call(Consumer<ByteWriter> content, boolean takes, BiConsumer<Status, ByteReader> answer) {}
 
     RedisCaller(RelayHost host, Runnable afterAnswer) {
+        this(host, afterAnswer, new CallNumbers());
+    }
+
+    private RedisCaller(RelayHost host, Runnable afterAnswer, CallNumbers numbers) {
+        this.numbers = numbers;
         this.host = host;
         this.afterAnswer = afterAnswer;
     }
@@ -69,9 +74,17 @@ final class RedisCaller implements Connection {
 
     /** Another caller in the same role. */
     RedisCaller sibling() {
-        RedisCaller sibling = new RedisCaller(host, afterAnswer);
+        return sibling(new CallNumbers());
+    }
+
+    RedisCaller sibling(CallNumbers itsNumbers) {
+        RedisCaller sibling = new RedisCaller(host, afterAnswer, itsNumbers);
         sibling.actAs(Objects.requireNonNull(role));
         return sibling;
+    }
+
+    Future<?> after(long millis, Runnable action) {
+        return host.thread().after(millis, action);
     }
 
     boolean isBusy() {
@@ -84,16 +97,16 @@ final class RedisCaller implements Connection {
             CallHeader.unrecorded(out, 0, namespace);
             return;
         }
-        sequence++;
+        sequence = numbers.replace(sequence);
         CallHeader.generated(
                 out,
                 0,
                 namespace,
                 waitLimitMillis,
-                id.getMostSignificantBits(),
-                id.getLeastSignificantBits(),
+                numbers.id.getMostSignificantBits(),
+                numbers.id.getLeastSignificantBits(),
                 sequence,
-                sequence,
+                numbers.floor(),
                 host.relay().clusterTime());
     }
 
@@ -169,6 +182,7 @@ final class RedisCaller implements Connection {
             ByteWriter out = new ByteWriter().u8(Frames.CALL).varint(0);
             writeHeader(out, false, owed.namespace(), CallHeader.NO_WAIT_LIMIT);
             sendWithdrawn(out.raw(owed.operation()).toArray());
+            numbers.release(sequence);
             owed = null;
         }
     }
@@ -194,6 +208,7 @@ final class RedisCaller implements Connection {
         if (call != null) {
             underWay = null;
             withdrawable = false;
+            numbers.release(sequence);
             if (reply.remaining() >= Receipt.LEAST_BYTES) {
                 oweReceipt(Objects.requireNonNull(sent), reply.remaining());
             }

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
  * @param admittedBytes while more than this is held, new long commands wait in their sockets
  * @param waiting how many connections have a long command that waits so
+ * @param pipelining how many have enough commands in line for a wave of writes
  */
 public record RedisPort(
         String clusterId,
         Function<String, @Nullable Role> authenticate,
         Credits memory,
         long admittedBytes,
-        AtomicInteger waiting) {
+        AtomicInteger waiting,
+        AtomicInteger pipelining) {
     private static final long LEAST_BYTES = 96 << 20;
     private static final long LEAST_ADMITTED_BYTES = 24 << 20;
 
@@ -31,6 +33,7 @@ public record RedisPort(
                 authenticate,
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
                 Math.max(LEAST_ADMITTED_BYTES, memoryBytes / 32),
+                new AtomicInteger(),
                 new AtomicInteger());
     }
 

@@ -15,12 +15,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one client's commands in order. Calls that are under way together may take effect in any order, so only one
- * is: it carries all the commands that are next in line for the same slot. Only reads can do better, in {@link ReadWaves}. A client that needs order only
- * for each key can say so, and then commands on different slots go together.
+ * is: it carries all the commands that are next in line for the same slot. Commands on many slots go in {@link ReadWaves}
+ * or {@link WriteWaves}. A client that needs order only for each key can say so, and then they simply go together.
  */
 final class RedisSession {
     private static final int MAX_RUN_COMMANDS = 256;
@@ -30,6 +31,7 @@ final class RedisSession {
     private final RedisCaller caller;
     private final Lanes lanes;
     private final ReadWaves waves;
+    private final WriteWaves writeWaves;
     private final ConnectionCommands connectionCommands;
     private final Deque<RedisRequest> queue = new ArrayDeque<>();
     private @Nullable Transaction transaction;
@@ -42,11 +44,13 @@ final class RedisSession {
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
+        writeWaves = new WriteWaves(caller, port.pipelining());
         clusterId = port.clusterId();
         connectionCommands = new ConnectionCommands(port.authenticate(), replies, role -> {
             caller.actAs(role);
             lanes.close(); // Their callers have the former role.
             waves.close();
+            writeWaves.renew();
             onAuthenticated.run();
         });
     }
@@ -62,18 +66,13 @@ final class RedisSession {
             hasQuit |= lastCall.wasWithdrawn(); // The commands behind it may count on what it would have got.
             lastCall = null;
         }
+        writeWaves.noteQueued(hasQuit || mayBeWaiting() ? 0 : queue.size());
         RedisRequest next = queue.peek();
         if (next == null || isBusy() || hasQuit) {
             return false;
         }
         if (next.step != null && transaction == null && isAuthenticated()) {
-            int apart = ordersByKey ? countOnDifferentSlots() : 0;
-            List<RedisScript.Step> reads = ordersByKey ? List.of() : waves.choose(queue);
-            if (apart > 1) {
-                sendTogether(apart);
-            } else if (!reads.isEmpty()) {
-                waves.run(reads, reply().version(), replies -> replies.forEach(this::answerNext));
-            } else {
+            if (!(ordersByKey ? sendOnDifferentSlots() : sendWave())) {
                 sendRun(next);
             }
             return true;
@@ -125,10 +124,11 @@ final class RedisSession {
         caller.close();
         lanes.close();
         waves.close();
+        writeWaves.close();
     }
 
     private boolean isBusy() {
-        return caller.isBusy() || lanes.isBusy() || waves.isBusy();
+        return caller.isBusy() || lanes.isBusy() || waves.isBusy() || writeWaves.isBusy();
     }
 
     private void answerNext(byte[] reply) {
@@ -241,6 +241,26 @@ final class RedisSession {
                 reply().error(AnyCall.failure(status, result));
             }
         });
+    }
+
+    private boolean sendWave() {
+        Consumer<List<byte[]>> then = replies -> replies.forEach(this::answerNext);
+        List<RedisScript.Step> reads = waves.choose(queue);
+        List<RedisRequest> writes = reads.isEmpty() ? writeWaves.choose(queue) : List.of();
+        if (!reads.isEmpty()) {
+            waves.run(reads, reply().version(), then);
+        } else if (!writes.isEmpty()) {
+            writeWaves.run(writes, reply().version(), then);
+        }
+        return isBusy();
+    }
+
+    private boolean sendOnDifferentSlots() {
+        int apart = countOnDifferentSlots();
+        if (apart > 1) {
+            sendTogether(apart);
+        }
+        return apart > 1;
     }
 
     private int countOnDifferentSlots() {

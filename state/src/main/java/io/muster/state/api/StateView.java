@@ -22,6 +22,8 @@ public interface StateView {
     /** For the primary: the batches of tasks that need its help. */
     List<AbandonedBatch> abandonedBatches();
 
+    List<Reminder> reminders();
+
     /** Whether this backup has paused the group, so that nothing but its clock has changed since. */
     boolean isPausedFor(long backup);
 

@@ -15,6 +15,11 @@ public interface CallHook {
         return false;
     }
 
+    /** Whether the call may run in a slot that an {@code Intent} has locked. */
+    default boolean passesLocks(CallView call) {
+        return false;
+    }
+
     /** Answers a claimed call that has skipped the log, now or later. */
     default void read(@Nullable NamespaceState space, Envelope call, Replies replies) {}
 

@@ -30,6 +30,8 @@ public final class StateMachine implements GroupState {
 
     private static final int WORK_PER_REVIEW = 4;
 
+    private static final byte[] LOCKED = Status.LOCKED.result("");
+
     private final int start;
     private int end;
     private final TypeTable types;
@@ -166,10 +168,17 @@ public final class StateMachine implements GroupState {
                 return Status.WRONG_GROUP.result("group " + start + " ends at slot " + end + ", not owning " + slot);
             }
             byte[] refusal = RangeMethods.handles(call) ? null : namespaces.refusal(call.namespace());
+            if (refusal == null && namespaces.isLocked(call.namespace(), slot) && !passesLocks(call)) {
+                return LOCKED;
+            }
             return refusal == null && gate.isClosed() ? gate.refusal(call) : refusal;
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
         }
+    }
+
+    private boolean passesLocks(CallView call) {
+        return RangeMethods.handles(call) ? !Staging.handles(call) : dispatcher.hook.passesLocks(call);
     }
 
     @Override

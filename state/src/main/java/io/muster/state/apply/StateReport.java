@@ -2,12 +2,15 @@ package io.muster.state.apply;
 
 import io.muster.state.api.AbandonedBatch;
 import io.muster.state.api.HotObject;
+import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.StateView;
 import io.muster.state.namespace.GroupNamespaces;
+import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.RoundTimes;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
@@ -36,6 +39,19 @@ record StateReport(
     @Override
     public List<AbandonedBatch> abandonedBatches() {
         return gate.isClosed() ? List.of() : staging.abandonedBatches();
+    }
+
+    @Override
+    public List<Reminder> reminders() {
+        List<Reminder> due = new ArrayList<>();
+        for (NamespaceState space : namespaces.all()) {
+            for (Intent intent : space.room.intents()) {
+                if (intent.isOverdue() && !space.sealed && !gate.isClosed()) {
+                    due.add(new Reminder(space.generation, intent.reminder));
+                }
+            }
+        }
+        return due;
     }
 
     @Override

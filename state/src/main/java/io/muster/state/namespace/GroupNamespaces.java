@@ -59,6 +59,11 @@ public final class GroupNamespaces {
         return dropped.contains(generation) ? wasDropped(generation) : null;
     }
 
+    public boolean isLocked(long generation, int slot) {
+        NamespaceState space = find(generation);
+        return space != null && space.room.isLocked(slot);
+    }
+
     /** The namespace, made if need be. It may be changed until any other method here is called. */
     public NamespaceState change(long generation) {
         if (changing == null || changing.generation != generation) {

@@ -1,6 +1,9 @@
 package io.muster.state.namespace;
 
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.Slots;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +18,21 @@ public final class WaitingRoom {
 
     private final Set<Waits> byObject = new LinkedHashSet<>();
     private final TreeSet<Alarm> alarms = new TreeSet<>(Alarm.ORDER);
+
+    /** Each has a timer for as long as it exists. */
+    private final Set<Intent> intents = new LinkedHashSet<>();
+
+    private final IntSet lockedSlots = new IntOpenHashSet(0);
+
     private long waiterCount;
+
+    public Collection<Intent> intents() {
+        return intents;
+    }
+
+    public boolean isLocked(int slot) {
+        return !lockedSlots.isEmpty() && lockedSlots.contains(slot);
+    }
 
     long waiterCount() {
         return waiterCount;
@@ -36,7 +53,7 @@ public final class WaitingRoom {
     public Waits open(long key, StoredObject object) {
         if (object.waits == null) {
             object.waits = new Waits(key, object);
-            byObject.add(object.waits);
+            list(object.waits);
         }
         return object.waits;
     }
@@ -86,8 +103,8 @@ public final class WaitingRoom {
     void splitOff(long firstKey, WaitingRoom upper) {
         for (Waits waits : List.copyOf(byObject)) {
             if (waits.key >= firstKey) {
-                byObject.remove(waits);
-                upper.byObject.add(waits);
+                unlist(waits);
+                upper.list(waits);
                 upper.waiterCount += waits.waiterCount();
             }
         }
@@ -98,8 +115,22 @@ public final class WaitingRoom {
 
     private void closeIfEmpty(Waits waits) {
         if (waits.waiterCount() == 0 && waits.timer == null) {
-            byObject.remove(waits);
+            unlist(waits);
             waits.object.waits = null;
+        }
+    }
+
+    private void list(Waits waits) {
+        byObject.add(waits);
+        if (waits.object.live instanceof Intent intent && intents.add(intent) && intent.locks) {
+            lockedSlots.add(Slots.ofKey(waits.key));
+        }
+    }
+
+    private void unlist(Waits waits) {
+        byObject.remove(waits);
+        if (waits.object.live instanceof Intent intent && intents.remove(intent) && intent.locks) {
+            lockedSlots.remove(Slots.ofKey(waits.key));
         }
     }
 }

@@ -16,8 +16,12 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -31,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RedisPortIT {
     /** Debian's own, which is the one that sees Debian's redis-py. */
     private static final String PYTHON = System.getProperty("redis.python", "/usr/bin/python3");
+
+    private static final int KEYS = 100;
 
     @TempDir
     static Path scratch;
@@ -76,6 +82,7 @@ class RedisPortIT {
                 "everyday_use",
                 "describes_itself_as_redis_7_does",
                 "keeps_order_across_keys",
+                "keeps_order_among_writes_of_many_keys",
                 "keeps_order_among_reads_of_many_keys",
                 "a_connection_that_has_gone_takes_nothing",
                 "large_commands_behind_a_barrier_leave_room_for_its_other_parties",
@@ -197,6 +204,51 @@ class RedisPortIT {
             cluster.startAll();
             cluster.awaitHealthy();
         }
+    }
+
+    @Test
+    void writesOfManyKeysRunOnceEachThroughAFailover() throws Exception {
+        try (Socket socket = connect()) {
+            BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            socket.getOutputStream().write(increments("spread", 100).getBytes(UTF_8));
+            for (int reply = 0; reply < 100 * KEYS; reply++) {
+                if (reply == 10 * KEYS) {
+                    cluster.node(1).kill();
+                }
+                assertThat(replies.readLine()).isEqualTo(":" + (1 + reply / KEYS));
+            }
+        } finally {
+            cluster.startAll();
+            cluster.awaitHealthy();
+        }
+    }
+
+    @Test
+    void aPipelineWhoseNodeDiesLeavesItsFirstWritesAndNoLocks() throws Exception {
+        try (Socket socket = connect()) {
+            BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            socket.getOutputStream().write(increments("cut", 100).getBytes(UTF_8));
+            for (int reply = 0; reply < 10 * KEYS; reply++) {
+                replies.readLine();
+            }
+            cluster.node(0).kill();
+
+            List<Long> counts = IntStream.range(0, KEYS)
+                    .mapToObj(key -> muster.counter("cut" + key).get())
+                    .toList();
+            assertThat(counts).isSortedAccordingTo(Comparator.reverseOrder());
+            assertThat(counts.getLast()).isBetween(Math.max(10, counts.getFirst() - 1), counts.getFirst());
+        } finally {
+            cluster.startAll();
+            cluster.awaitHealthy();
+        }
+    }
+
+    private static String increments(String prefix, int times) {
+        return IntStream.range(0, KEYS)
+                .mapToObj(key -> "INCR " + prefix + key + "\r\n")
+                .collect(Collectors.joining())
+                .repeat(times);
     }
 
     /** Sends lines, closes the sending half and returns all the replies. */
