@@ -100,6 +100,8 @@ public final class RedisCall implements Keyspace {
         for (Object argument : arguments) {
             if (argument instanceof Encoded encoded) {
                 encoded.writeTo(bytes);
+            } else if (argument instanceof Scalars.Text text) {
+                bytes.u8(Values.TEXT).blob(text.bytes());
             } else {
                 Values.write(bytes, argument);
             }

@@ -3,12 +3,9 @@ package io.muster.ext.redis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.protocol.Utf8;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharsetDecoder;
-import java.nio.charset.CoderResult;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +16,10 @@ public final class Scalars {
     private static final int LONGEST_KEYWORD = 128;
     private static final int LONGEST_DECIMAL = 400;
     private static final int DECIMAL_PLACES = 17;
-    private static final int SCRATCH_CHARS = 4096;
+
+    /** Valid UTF-8 on its way into an object. Decoding and encoding it again took a third of a large SET's time. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Text(byte[] bytes) {}
 
     private Scalars() {}
 
@@ -30,15 +30,7 @@ public final class Scalars {
 
     /** Null unless the bytes are valid UTF-8. */
     public static @Nullable String text(byte[] bytes) {
-        // Checked through a small buffer: decoding at once would take twice the bytes, even to fail at the first.
-        CharsetDecoder decoder = UTF_8.newDecoder();
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        CharBuffer scratch = CharBuffer.allocate(Math.min(bytes.length, SCRATCH_CHARS));
-        CoderResult result;
-        do {
-            result = decoder.decode(in, scratch.clear(), true);
-        } while (result.isOverflow());
-        return result.isError() ? null : new String(bytes, UTF_8);
+        return Utf8.isValid(bytes, 0, bytes.length) ? new String(bytes, UTF_8) : null;
     }
 
     public static long integer(byte[] bytes) {
@@ -55,9 +47,8 @@ public final class Scalars {
 
     /** A long if it prints as these very bytes, or else text if they are UTF-8, or else the bytes. */
     static Object toValue(byte[] bytes) {
-        Object value = exactInteger(bytes);
-        value = value == null ? text(bytes) : value;
-        return value == null ? bytes : value;
+        Long number = exactInteger(bytes);
+        return number != null ? number : Utf8.isValid(bytes, 0, bytes.length) ? new Text(bytes) : bytes;
     }
 
     static byte @Nullable [] toBytes(@Nullable Object value) {

@@ -4,8 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import io.muster.protocol.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -25,7 +24,9 @@ public record Key(byte[] bytes, int from, int to) implements Comparable<Key> {
     public static Key readAnyLength(ByteReader in) {
         int length = in.count();
         int from = in.skip(length);
-        checkUtf8(in.array(), from, length);
+        if (!Utf8.isValid(in.array(), from, length)) {
+            throw new Refusal(Status.BAD_ARGUMENT, "text must be valid UTF-8");
+        }
         return new Key(in.array(), from, from + length);
     }
 
@@ -54,20 +55,5 @@ public record Key(byte[] bytes, int from, int to) implements Comparable<Key> {
     @Override
     public String toString() {
         return new String(bytes, from, length(), StandardCharsets.UTF_8);
-    }
-
-    private static void checkUtf8(byte[] bytes, int from, int length) {
-        int highBits = 0;
-        for (int i = 0; i < length; i++) {
-            highBits |= bytes[from + i];
-        }
-        if (highBits >= 0) {
-            return;
-        }
-        try {
-            StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, length));
-        } catch (CharacterCodingException e) {
-            throw new Refusal(Status.BAD_ARGUMENT, "text must be valid UTF-8");
-        }
     }
 }
