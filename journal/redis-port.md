@@ -66,8 +66,30 @@ at a time. `bench/redis-pipelines`, both builds at once on a machine with a load
 | `GET` of unrelated keys | 3,970 | 23,800 |
 | `INCR` of unrelated keys | 401 | 409 |
 
-**Writes are still one round of replication each: a miss.** Whoever sees the second write must see the first. If the two groups log them
-at once, the first can be lost in a failover after the second was read. So either the second waits for the first's commit, or its key is
-locked until then. The locking design takes two rounds for any length: stage each command under a lock, let a command count if all
-before it are staged, and then release. It needs locks in snapshots and splits, a check in every call, and recovery when the relay dies,
-during which other clients' keys would be locked. We judged that too much risk to the main job. Tags, more connections and `MUSTER.ORDER KEY` remain.
+**Writes** need more. Whoever sees the second write must see the first. If two groups log them at once, the first can be lost in a failover
+after the second was read. So either the second waits for the first's commit, or the keys are locked until both are safe. Locks were first
+judged too much risk to the main job, and then built once staged tasks had shown how little they need.
+
+| Option | What became of it |
+|---|---|
+| One call for each run of commands in the same group | With random keys, runs are hardly longer than one. |
+| Locks in the primaries' memory | A failover loses them, and shows the second write without the first. |
+| Locks that run or drop their commands at a timeout | Either default is wrong if the node dies half-way through a step. |
+| Two rounds: a command counts if all before it are held | Whoever finishes for a dead node cannot tell a command that has run from one that never came, without a tombstone for each. |
+| Three rounds: hold, decide, run | A lock can be given up before the record exists, and the commit that follows would then skip a command. A deadline fences that, but only as well as the clocks agree. |
+| **Four rounds: open a record, hold, decide, run** | Built. No record means that nothing counts, and no clock is needed for safety. |
+
+- A lock is an ordinary object with a timer, so snapshots, splits and backups needed no code. Other calls pay one look at a set that is nearly always empty.
+- Holding never waits, so there is no deadlock. The decision is a count, so a wave that meets a lock, a large value or a slow group keeps
+  the commands before that one.
+- A primary that finishes an overdue wave leaves the replies for its caller. Otherwise a long failover would turn them into errors.
+- **Many connections gain nothing.** They fill the log's batches by themselves, and a wave logs two calls for each command. With 50 connections of 16
+  commands, waves made 18,000 a second against 29,000 without, and 9,000 against 24,000 on 100 shared keys. So a node uses waves only while at most 8 of its
+  connections have a pipeline, which gave 26,000 and 24,000. These are single runs on a machine with a load of 55 to 80.
+- **A locked-out call must not pause.** It was first put off like any other, with pauses that grow, while a busy pipeline holds its keys about half the time.
+  A reader of one of those keys had a p99 of 194 ms, and at worst 753. Sent again at once for its first 50 ms, it had 20 and 11 ms in two runs, and at worst 217 and 19.
+  Combined totals are still put off in the usual way.
+
+`WaveTest` plays 2,000 interleavings of a caller that dies at any step, primaries that take over and snapshots. On real nodes, three writers made
+2.6 million increments through 15 pauses and 6 kills, while six readers made 36,000 pairs of reads against the order. No reply, pair or final count was wrong.
+The simulator does not run the Redis port.
