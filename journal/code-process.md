@@ -33,7 +33,7 @@ each method, so it covers every form without a rule for each.
 
 ## Cost
 
-`bench/OwnTypeCalls.java` on three local nodes, two alternating runs each. The load average was 19 to 31 on 32 cores, and
+`bench/UserTypeCalls.java` on three local nodes, two alternating runs each. The load average was 19 to 31 on 32 cores, and
 other changes lie between the two builds, so the counter is there for comparison.
 
 | Thousand calls a second, 1,000 under way | In the node | In a child |

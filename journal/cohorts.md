@@ -141,7 +141,7 @@ from its record is now also tried with the old hash. A total's member has no arg
 
 | Candidate | Why it stays |
 |---|---|
-| `CombiningRecord` | Groups still find repeats by worker, so a rerun worker would spoil a total at each of its calls. |
+| `CombiningBackoff` | Groups still find repeats by worker, so a rerun worker would spoil a total at each of its calls. |
 | `CallRate` | It chooses junctions for small calls on many machines, which no cohort covers. |
 | The result cache | It carries a shared result over each link once, also to readers that are in no cohort. |
 | The scan of pending calls | It now adapts to their number and costs 2% of a relay; it is what resends a lost call. |

@@ -240,8 +240,8 @@ public final class Node {
             tick(clock.now());
         }
         combining.turn();
-        // In order of who is waiting: disks and peers for entries, then callers for results. Nobody waits for
-        // followers.
+        // In order of who is waiting: disks and peers for entries, then callers for results. Nobody
+        // waits for followers.
         long unappliedBytes = groups.replicate();
         flushStore();
         if (unappliedBytes >= WORTH_SENDING_FIRST_BYTES) {

@@ -86,10 +86,10 @@ public final class FakeCluster {
 
     public int join() {
         Member details = Layouts.member(nodes.lastKey() + 1, 0);
-        Joining seat = Joining.fromResult(
+        Joining joined = Joining.fromResult(
                 call(Joining.TYPE, Joining.METHOD, Joining.arguments(details).toArray()));
-        nodes.put(seat.node(), new FakeNode(this, details, seat.map()));
-        return seat.node();
+        nodes.put(joined.node(), new FakeNode(this, details, joined.map()));
+        return joined.node();
     }
 
     /** Calls a system object as a client would, and returns the value or else the status and its message. */

@@ -142,7 +142,7 @@ public final class Leader {
         }
         ContradictionException.unless(
                 !ack.accepted() || ack.index() <= log.lastIndex(),
-                "a backup matches only entries that exist",
+                "a follower matches only entries that exist",
                 ack.index(),
                 log.lastIndex());
         if (ack.life() != progress.life && !log.membership().isVoter(from)) {

@@ -68,7 +68,7 @@ class ReplicaTest {
     }
 
     @Test
-    void aLeaderThatMustHandOverPassesOverABackupWhoseDiskIsSlow() {
+    void aLeaderThatMustHandOverPassesOverAFollowerWhoseDiskIsSlow() {
         b.diskIsSlow = true;
         group.run(200);
         a.diskHangs = true;

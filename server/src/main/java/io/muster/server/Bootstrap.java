@@ -45,7 +45,7 @@ final class Bootstrap {
     }
 
     /** Returns this folder if it has an identity, or else closes it and opens it again once it has one. */
-    DataFolder seated(DataFolder opened, Executor nodeThread) {
+    DataFolder admitted(DataFolder opened, Executor nodeThread) {
         DataFolder folder = opened;
         boolean unused = UnusedIdentity.isIn(folder.contents());
         if (folder.identity() == null || unused) {

@@ -82,7 +82,7 @@ public final class Server implements PeerNetwork.Receiver {
                 folder.store(),
                 peers,
                 nodeThread,
-                Fatal.worker("backups"),
+                Fatal.worker("followers"),
                 System::nanoTime,
                 System::currentTimeMillis,
                 RandomGeneratorFactory.of("Xoshiro256PlusPlus").create(seed),
@@ -112,7 +112,7 @@ public final class Server implements PeerNetwork.Receiver {
         Listener listener = new Listener(settings.listen(), transport, descriptors, settings.security());
         SidePorts sidePorts = new SidePorts(settings, transport, descriptors);
 
-        folder = new Bootstrap(settings, listener).seated(folder, nodeThread);
+        folder = new Bootstrap(settings, listener).admitted(folder, nodeThread);
         NodeIdentity identity = Objects.requireNonNull(folder.identity());
         Server server = new Server(settings, identity, folder, nodeThread, transport, sidePorts);
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);

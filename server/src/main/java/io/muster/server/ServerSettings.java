@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId if given, the node refuses to be part of any other cluster
  * @param staysAlone whether a cluster of one trusts its own disk after a reboot
  * @param repairAfter how long a peer may be silent before its replicas are rebuilt elsewhere
- * @param electionTimeout how long a primary may be silent before its backups look for another
+ * @param electionTimeout how long a primary may be silent before its followers look for another
  */
 public record ServerSettings(
         Path data,

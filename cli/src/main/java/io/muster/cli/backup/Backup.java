@@ -50,8 +50,8 @@ final class Backup implements AutoCloseable {
 
     Taken writeTo(Path file) throws IOException {
         Ranges ranges = new Ranges(muster.withDeadline(PAUSE_DEADLINE));
-        // All that can be slow comes before the pause: finding the groups, connecting, and a first trip through each
-        // log.
+        // All that can be slow comes before the pause: finding the groups, connecting, and a first
+        // trip through each log.
         List<Ranges.Answer> groups = new Ranges(muster).read(0, Slots.DIRECTORY + 1, "types");
         groups.forEach(group -> sources.put(group.start(), connectToPrimary(group.start())));
         ranges.change(groups, "resume", -id); // Not its own id, or a late copy could end the pause.

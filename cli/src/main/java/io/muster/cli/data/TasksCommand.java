@@ -87,8 +87,8 @@ public final class TasksCommand implements Runnable {
         ProcessBuilder builder = new ProcessBuilder(program).redirectError(Redirect.INHERIT);
         builder.environment().put("MUSTER_TASK", Integer.toString(task.index()));
         try {
-            // The JDK closes a process's output when it exits, whatever its children still have to print. cat exits
-            // last.
+            // The JDK closes a process's output when it exits, whatever its children still have to
+            // print. cat exits last.
             List<Process> pipeline = processes.start(List.of(builder, new ProcessBuilder("cat")));
             Process process = pipeline.getFirst();
             process.getOutputStream().close();

@@ -30,7 +30,7 @@ final class CallRunner {
     private final HandedBack handedBack;
     private final CallSender sender;
     private final RelayCombiner combiner;
-    private final RollCall rollCall;
+    private final CohortTracker cohortTracker;
     private final ChainRunner chains;
     private final CallView view = new CallView();
     private CallMeter meter = CallMeter.NONE;
@@ -47,7 +47,7 @@ final class CallRunner {
         handedBack = relay.handedBack;
         sender = relay.sender;
         combiner = relay.combiner;
-        rollCall = relay.rollCall;
+        cohortTracker = relay.cohortTracker;
         chains = new ChainRunner(this, relay);
     }
 
@@ -177,7 +177,7 @@ final class CallRunner {
         }
         meter.ended(call.meterNote, status);
         if (call.waitsWith != null && status == Status.OK) {
-            rollCall.onReleased(call, call.waitsWith);
+            cohortTracker.onReleased(call, call.waitsWith);
         }
         answered = true;
         smallAnswered |= call.share == Share.RESERVE
@@ -238,9 +238,9 @@ final class CallRunner {
         call.fingerprint = call.isRead ? 0 : Envelope.fingerprintOf(view);
         boolean arrives = !call.isPart() && ArrivalCalls.isArrival(view);
         if (arrives) {
-            call.heldFor = rollCall.cohortOf(call, view);
+            call.heldFor = cohortTracker.cohortOf(call, view);
         } else if (call instanceof ClientChain chain) {
-            call.heldFor = rollCall.cohortAhead(chain);
+            call.heldFor = cohortTracker.cohortAhead(chain);
         }
         if (combiner.combines(call, view)) {
             pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
@@ -249,9 +249,9 @@ final class CallRunner {
             pending.charge(call, shareOfNext(call));
         }
         if (arrives) {
-            rollCall.onArrival(call, view);
+            cohortTracker.onArrival(call, view);
         } else if (call.heldFor != null && !call.isPart()) {
-            rollCall.countBack(call);
+            cohortTracker.countBack(call);
         }
         if (call.slot >= 0) {
             sender.start(call, isRetry && !call.isMember());

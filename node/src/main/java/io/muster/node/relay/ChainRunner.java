@@ -11,14 +11,14 @@ final class ChainRunner {
     private final RelayNode home;
     private final PendingCalls pending;
     private final RelayShares shares;
-    private final RollCall rollCall;
+    private final CohortTracker cohortTracker;
 
     ChainRunner(CallRunner runner, Relay relay) {
         this.runner = runner;
         home = relay.home;
         pending = relay.pending;
         shares = relay.shares;
-        rollCall = relay.rollCall;
+        cohortTracker = relay.cohortTracker;
     }
 
     /** The chain is new, or what it last began has succeeded. */
@@ -65,7 +65,7 @@ final class ChainRunner {
             more = chain.nextRunsBesideAnother();
             chain.advance();
             if (index == first) {
-                chain.heldFor = rollCall.cohortAhead(chain);
+                chain.heldFor = cohortTracker.cohortAhead(chain);
             }
             ClientCall part = pending.addCall(share);
             part.becomePart(chain, index);
@@ -73,7 +73,7 @@ final class ChainRunner {
             runner.begin(part);
         }
         if (chain.heldFor != null) {
-            rollCall.countBack(chain);
+            cohortTracker.countBack(chain);
         }
         chain.dropCurrent();
         pending.charge(chain, chain.share);

@@ -30,7 +30,7 @@ public final class Relay {
     final ByteReader reader = new ByteReader(new byte[0]);
     final Sessions sessions = new Sessions();
     final Writes writes = new Writes();
-    final RollCall rollCall;
+    final CohortTracker cohortTracker;
     final PendingCalls pending;
     final HandedBack handedBack;
     final Intake intake;
@@ -62,8 +62,8 @@ public final class Relay {
         shares = budget.addRelay();
         this.counters = counters;
         origin = Envelopes.origin(home.node(), index);
-        rollCall = new RollCall(homeCombiner.cohorts);
-        pending = new PendingCalls(shares, random, rollCall::onRemoved);
+        cohortTracker = new CohortTracker(homeCombiner.cohorts);
+        pending = new PendingCalls(shares, random, cohortTracker::onRemoved);
         intake = new Intake(this, thread);
         handedBack = new HandedBack(budget, home);
         sender = new CallSender(this, groupIds);
@@ -200,7 +200,7 @@ public final class Relay {
 
     void forget(Session session) {
         sessions.remove(session);
-        rollCall.vacate(session);
+        cohortTracker.vacate(session);
         intake.forget(session);
         handedBack.forget(session);
     }

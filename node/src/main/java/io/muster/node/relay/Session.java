@@ -35,8 +35,8 @@ public final class Session {
     Loan grant;
 
     final int number;
-    final CombiningRecord combining = new CombiningRecord();
-    final RollCall.Places places = new RollCall.Places();
+    final CombiningBackoff combining = new CombiningBackoff();
+    final CohortTracker.Places places = new CohortTracker.Places();
 
     private final Relay relay;
     private final Connection connection;

@@ -8,21 +8,21 @@ import java.util.List;
 
 /** The {@link FollowerLag} of each of a primary's followers, and the worst of them as of the last tick. */
 final class FollowerLags {
-    private record Backup(int node, FollowerLag lag) {}
+    private record Follower(int node, FollowerLag lag) {}
 
-    private final List<Backup> followers = new ArrayList<>();
+    private final List<Follower> followers = new ArrayList<>();
     private long pace = Backlog.ANY_PACE;
     private long owedBytes;
     private long snapshotBytes;
 
     /** Every follower that answers is asked for, so those are the ones that are followed. */
     FollowerLag of(int node, long now) {
-        for (Backup follower : followers) {
+        for (Follower follower : followers) {
             if (follower.node == node) {
                 return follower.lag;
             }
         }
-        followers.add(new Backup(node, new FollowerLag(now)));
+        followers.add(new Follower(node, new FollowerLag(now)));
         return followers.getLast().lag;
     }
 
@@ -34,7 +34,7 @@ final class FollowerLags {
         followers.removeIf(follower -> !replica.log().membership().has(follower.node));
         pace = Backlog.ANY_PACE;
         owedBytes = snapshotBytes = 0;
-        for (Backup follower : followers) {
+        for (Follower follower : followers) {
             FollowerLag lag = follower.lag;
             lag.review(leader.matchIndexOf(follower.node), replica.log(), replica.commit(), now);
             pace = Math.min(pace, lag.pace(now));
@@ -57,7 +57,7 @@ final class FollowerLags {
 
     long neededAfter(boolean evenIfStalled, long now) {
         long index = Long.MAX_VALUE;
-        for (Backup follower : followers) {
+        for (Follower follower : followers) {
             index = Math.min(index, follower.lag.neededAfter(evenIfStalled, now));
         }
         return index;

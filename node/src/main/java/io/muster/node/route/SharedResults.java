@@ -118,8 +118,8 @@ public final class SharedResults {
         if (node == self) {
             relays.deliverShared(relay, answered, result, carried.remaining());
         } else {
-            // The lane is that of the whole result, carried or not, so that no reply overtakes the result that it
-            // names.
+            // The lane is that of the whole result, carried or not, so that no reply overtakes the
+            // result that it names.
             new SharedReplies(relay, shared.id, carried, answered)
                     .write(junctions.beginSharedReplies(node, result.remaining()), junctions);
         }

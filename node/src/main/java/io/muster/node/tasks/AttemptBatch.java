@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttemptBatch {
     final List<WorkerCall> members = new ArrayList<>();
-    final Piles piles;
+    final BatchWrites writes;
     final long openedAt;
 
     long lastJoinedAt;
@@ -46,9 +46,9 @@ final class AttemptBatch {
     /** The set's answer to the claims that were made while the writes were being applied. */
     private byte @Nullable [] grants;
 
-    AttemptBatch(AttemptBatcher batcher, Piles piles, long now) {
+    AttemptBatch(AttemptBatcher batcher, BatchWrites writes, long now) {
         this.batcher = batcher;
-        this.piles = piles;
+        this.writes = writes;
         openedAt = now;
     }
 
@@ -64,7 +64,7 @@ final class AttemptBatch {
         long id = newId(port);
         List<BatcherPort> helpers =
                 members.stream().map(member -> member.port).distinct().toList();
-        piles.stage(
+        writes.stage(
                 port,
                 helpers,
                 new Upload.Label(batcher.set, id, members.getFirst().worker),
@@ -172,7 +172,7 @@ final class AttemptBatch {
     }
 
     private void end(BatcherPort port, List<WorkerCall> done, Ending ending) {
-        piles.release();
+        writes.release();
         batcher.onEnded(port, done, ending);
     }
 

@@ -12,7 +12,7 @@ import java.util.Map;
  */
 final class AttemptBatcher {
     private static final int MOST_MEMBERS = 8192;
-    private static final int MOST_PILES = 16_384;
+    private static final int MOST_PLACES = 16_384;
     private static final int WORTH_SENDING_BYTES = 1 << 20;
 
     /** About what staging and applying a byte costs. A batch waits for others in proportion to what that would save. */
@@ -74,7 +74,7 @@ final class AttemptBatcher {
             counts = batch.add(caller, usedAt);
             batch.adding++;
         }
-        batch.piles.add(counts ? writes : List.of());
+        batch.writes.add(counts ? writes : List.of());
         synchronized (this) {
             if (--batch.adding == 0 && batch.sealed) {
                 caller.port.atEndOfTurn(() -> batch.send(caller.port));
@@ -87,7 +87,7 @@ final class AttemptBatcher {
     synchronized void finishStaged(WorkerCall caller, long id, long[] receipts) {
         usedAt = node.nanos();
         claims.hasReturned(caller.worker);
-        AttemptBatch batch = new AttemptBatch(this, node.newPiles(), usedAt);
+        AttemptBatch batch = new AttemptBatch(this, node.newWrites(), usedAt);
         batch.add(caller, usedAt);
         batchesUnderWay++;
         batch.commit(caller.port, id, receipts, new long[0], CommonResults.of(false));
@@ -98,7 +98,7 @@ final class AttemptBatcher {
         boolean hasRival = claims.hasReturned(caller.worker) || (caller.isRetry && !expected);
         Kind kind = hasRival ? Kind.RIVAL : caller.isRetry ? Kind.RESENT : Kind.FIRST;
         return open.computeIfAbsent(kind, _ -> {
-            AttemptBatch opened = new AttemptBatch(this, node.newPiles(), usedAt);
+            AttemptBatch opened = new AttemptBatch(this, node.newWrites(), usedAt);
             caller.port.poll(() -> sealIfDue(caller.port, opened));
             return opened;
         });
@@ -125,8 +125,8 @@ final class AttemptBatcher {
     private boolean isComplete(AttemptBatch batch) {
         return (!claims.expectsAttempts() && !batch.hasStrangers)
                 || batch.members.size() >= MOST_MEMBERS
-                || batch.piles.size() >= MOST_PILES
-                || (node.isCrowded() && batch.piles.bytes() >= WORTH_SENDING_BYTES);
+                || batch.writes.size() >= MOST_PLACES
+                || (node.isCrowded() && batch.writes.bytes() >= WORTH_SENDING_BYTES);
     }
 
     /**
@@ -135,7 +135,7 @@ final class AttemptBatcher {
      */
     private long nanosLeft(AttemptBatch batch) {
         long now = node.nanos();
-        long cost = NANOS_PER_BYTE * batch.piles.bytes();
+        long cost = NANOS_PER_BYTE * batch.writes.bytes();
         long left = batch.lastJoinedAt + cost / 2 - now;
         boolean hurried = batch.hurried && !claims.isExhausted();
         left = hurried ? Math.min(left, batch.openedAt + 4 * cost - now) : left + LULL_NANOS;

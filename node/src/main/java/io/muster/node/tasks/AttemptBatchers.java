@@ -117,13 +117,13 @@ public final class AttemptBatchers {
         List<AttemptWrite> writes = readWrites(arguments);
         arguments.end();
         long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
-        Piles piles = newPiles();
-        piles.add(writes);
+        BatchWrites gathered = newWrites();
+        gathered.add(writes);
         List<WorkerCall> callers = List.of(caller);
         Upload.Label label = new Upload.Label(set, batch, caller.worker);
         caller.port.atEndOfTurn(() ->
-                piles.stage(caller.port, List.of(), label, part, null, () -> WorkerCall.moveOn(callers), staged -> {
-                    piles.release();
+                gathered.stage(caller.port, List.of(), label, part, null, () -> WorkerCall.moveOn(callers), staged -> {
+                    gathered.release();
                     byte[] failure = staged.failure();
                     if (failure == null) {
                         LongStream all = LongStream.concat(LongStream.of(batch), Arrays.stream(staged.receipts()));
@@ -184,8 +184,8 @@ public final class AttemptBatchers {
         batchers.values().removeIf(batcher -> batcher.isUnusedSince(time));
     }
 
-    Piles newPiles() {
-        return new Piles(heldBytes);
+    BatchWrites newWrites() {
+        return new BatchWrites(heldBytes);
     }
 
     /** Whether batches must be sent on at once, for lack of memory. */

@@ -101,7 +101,7 @@ record AttemptWrite(
         return writes;
     }
 
-    /** Reads what {@link Pile.Entry#writeTo} wrote. */
+    /** Reads what {@link SlotWrites.Entry#writeTo} wrote. */
     static AttemptWrite readStaged(ByteReader in, int slot) {
         boolean isTotal = in.bool();
         int growth = in.natural();

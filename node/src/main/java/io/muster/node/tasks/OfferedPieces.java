@@ -156,7 +156,7 @@ public final class OfferedPieces {
         private final int slot;
         private final int origin;
         private final long tag;
-        private final Pile pile = new Pile();
+        private final SlotWrites gathered = new SlotWrites();
         private final LongSet batches = new LongArraySet();
         private final LongArrayList otherAddresses = new LongArrayList();
         private long weight;
@@ -177,14 +177,14 @@ public final class OfferedPieces {
                 otherAddresses.add(envelope.tag());
             }
             while (writes.hasMore()) {
-                long gained = pile.add(AttemptWrite.readStaged(writes, slot));
+                long gained = gathered.add(AttemptWrite.readStaged(writes, slot));
                 weight += gained;
                 bytes += gained;
             }
         }
 
         void send() {
-            Upload.Piece piece = new Upload.Piece(0, slot, pile.entries(), 0);
+            Upload.Piece piece = new Upload.Piece(0, slot, gathered.entries(), 0);
             ByteWriter call = label.call(piece, Staging.SHARE, otherAddresses.toLongArray(), new long[0]);
             EnvelopeWriter run = new EnvelopeWriter(Envelopes.HEADER_BYTES + call.size());
             run.addWhole(new EnvelopeWriter.Call(origin, tag, 0, call.array(), 0, 0, call.size()));

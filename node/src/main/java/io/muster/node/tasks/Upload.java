@@ -41,9 +41,9 @@ final class Upload {
         }
     }
 
-    record Piece(long turn, int slot, List<Pile.Entry> entries, int longestTotal) {
+    record Piece(long turn, int slot, List<SlotWrites.Entry> entries, int longestTotal) {
         int weight() {
-            return entries.stream().mapToInt(Pile.Entry::weight).sum();
+            return entries.stream().mapToInt(SlotWrites.Entry::weight).sum();
         }
     }
 

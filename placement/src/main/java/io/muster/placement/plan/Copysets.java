@@ -20,8 +20,7 @@ import java.util.stream.IntStream;
  */
 final class Copysets {
     // Backing one more copyset costs about twice as many as the node backs already. So a small zone takes on about
-    // twice
-    // its share before replicas double up in the others, and a machine is shared only as a last resort.
+    // twice its share before replicas double up in the others, and a machine is shared only as a last resort.
     private static final int SHARED_ZONE_COST = 12;
     private static final int SHARED_MACHINE_COST = 200;
     private static final int CANDIDATES_PER_STEP = 30_000;
@@ -82,7 +81,7 @@ final class Copysets {
 
     List<Integer> idsOf(int[] copyset) {
         Integer[] ids = new Integer[copyset.length];
-        Arrays.setAll(ids, seat -> nodes.get(copyset[seat]).id());
+        Arrays.setAll(ids, position -> nodes.get(copyset[position]).id());
         return List.of(ids);
     }
 
@@ -119,35 +118,36 @@ final class Copysets {
         if (owner == EMPTY || groupsOwned[owner] == 0) {
             return;
         }
-        for (int seat = 0; seat < Math.min(followersEach, copyset.size() - 1); seat++) {
-            int follower = indexOf(copyset.get(seat + 1));
-            if (followers[owner][seat] == EMPTY && follower != EMPTY && !isIn(owner, follower)) {
-                seat(owner, seat, follower);
+        for (int position = 0; position < Math.min(followersEach, copyset.size() - 1); position++) {
+            int follower = indexOf(copyset.get(position + 1));
+            if (followers[owner][position] == EMPTY && follower != EMPTY && !isIn(owner, follower)) {
+                assign(owner, position, follower);
             }
         }
     }
 
     private void fill(int owner) {
-        for (int seat = 0; seat < followersEach; seat++) {
-            if (followers[owner][seat] == EMPTY) {
-                seat(owner, seat, cheapest(owner, seat, followersEach - 1));
+        for (int position = 0; position < followersEach; position++) {
+            if (followers[owner][position] == EMPTY) {
+                assign(owner, position, cheapest(owner, position, followersEach - 1));
             }
         }
     }
 
     private boolean improve(int owner) {
-        for (int seat = 0; seat < followersEach; seat++) {
-            int holder = followers[owner][seat];
-            int clashes = clashCost(owner, seat, holder);
+        for (int position = 0; position < followersEach; position++) {
+            int holder = followers[owner][position];
+            int clashes = clashCost(owner, position, holder);
             if (clashes == 0 && burden(holder) <= followersEach) {
                 continue;
             }
-            int best = cheapest(owner, seat, 0);
-            if (best != EMPTY && clashCost(owner, seat, best) + 2 * burden(best) < clashes + 2 * (burden(holder) - 1)) {
-                seat(owner, seat, best);
+            int best = cheapest(owner, position, 0);
+            if (best != EMPTY
+                    && clashCost(owner, position, best) + 2 * burden(best) < clashes + 2 * (burden(holder) - 1)) {
+                assign(owner, position, best);
                 return true;
             }
-            if (burden(holder) > followersEach && relieveInTwoSteps(owner, seat)) {
+            if (burden(holder) > followersEach && relieveInTwoSteps(owner, position)) {
                 return true;
             }
         }
@@ -155,25 +155,25 @@ final class Copysets {
     }
 
     /** Where zones keep every idle node out of this place, a go-between takes it and gives an idle node one of its own. */
-    private boolean relieveInTwoSteps(int owner, int seat) {
-        int holder = followers[owner][seat];
+    private boolean relieveInTwoSteps(int owner, int position) {
+        int holder = followers[owner][position];
         int[] idlers = IntStream.range(0, size())
                 .filter(node -> burden(node) < burden(holder) - 1)
                 .limit(MAX_IDLERS)
                 .toArray();
         int[] goBetweens = IntStream.range(0, size())
-                .filter(node -> burden(node) == burden(holder) - 1 && fits(owner, seat, node))
+                .filter(node -> burden(node) == burden(holder) - 1 && fits(owner, position, node))
                 .limit(MAX_GO_BETWEENS)
                 .toArray();
         candidatesSeen += 2 * size();
         for (int between : goBetweens) {
             for (int other : backedBy(between)) {
-                int otherSeat = followers[other][0] == between ? 0 : 1;
+                int otherPosition = followers[other][0] == between ? 0 : 1;
                 for (int idler : idlers) {
                     candidatesSeen++;
-                    if (fits(other, otherSeat, idler)) {
-                        seat(other, otherSeat, idler);
-                        seat(owner, seat, between);
+                    if (fits(other, otherPosition, idler)) {
+                        assign(other, otherPosition, idler);
+                        assign(owner, position, between);
                         return true;
                     }
                 }
@@ -182,21 +182,22 @@ final class Copysets {
         return false;
     }
 
-    private boolean fits(int owner, int seat, int node) {
-        return !isIn(owner, node) && clashCost(owner, seat, node) <= clashCost(owner, seat, followers[owner][seat]);
+    private boolean fits(int owner, int position, int node) {
+        return !isIn(owner, node)
+                && clashCost(owner, position, node) <= clashCost(owner, position, followers[owner][position]);
     }
 
     /** The best node for a place. Burdens up to {@code freeBurden} count alike, which lets newcomers form triples. */
-    private int cheapest(int owner, int seat, int freeBurden) {
+    private int cheapest(int owner, int position, int freeBurden) {
         int best = EMPTY;
         int bestCost = Integer.MAX_VALUE;
         int bestAppeal = 0;
         for (int node = 0; node < size(); node++) {
-            int cost = clashCost(owner, seat, node) + 2 * Math.max(burden(node), freeBurden);
+            int cost = clashCost(owner, position, node) + 2 * Math.max(burden(node), freeBurden);
             if (cost > bestCost || isIn(owner, node)) {
                 continue;
             }
-            int appeal = appeal(owner, seat, node);
+            int appeal = appeal(owner, position, node);
             if (cost < bestCost || appeal > bestAppeal) {
                 best = node;
                 bestCost = cost;
@@ -208,14 +209,14 @@ final class Copysets {
     }
 
     /** Breaks ties: a peer already; else a newcomer, which has nothing to move; else one with groups to spare. */
-    private int appeal(int owner, int seat, int node) {
-        int mate = mateOf(owner, seat);
+    private int appeal(int owner, int position, int node) {
+        int mate = mateOf(owner, position);
         int ties = (isIn(node, owner) ? 1 : 0) + (mate != EMPTY && (isIn(node, mate) || isIn(mate, node)) ? 1 : 0);
         return ties * 4 * Slots.COUNT + (groupsOwned[node] == 0 ? 2 * Slots.COUNT : groupsOwned[node]);
     }
 
-    private int clashCost(int owner, int seat, int node) {
-        int mate = mateOf(owner, seat);
+    private int clashCost(int owner, int position, int node) {
+        int mate = mateOf(owner, position);
         return clashCost(owner, node) + (mate == EMPTY ? 0 : clashCost(mate, node));
     }
 
@@ -224,8 +225,8 @@ final class Copysets {
                 + (machines[one] == machines[other] ? SHARED_MACHINE_COST : 0);
     }
 
-    private int mateOf(int owner, int seat) {
-        return followersEach < 2 ? EMPTY : followers[owner][1 - seat];
+    private int mateOf(int owner, int position) {
+        return followersEach < 2 ? EMPTY : followers[owner][1 - position];
     }
 
     private int burden(int node) {
@@ -241,11 +242,11 @@ final class Copysets {
         return owner == node;
     }
 
-    private void seat(int owner, int seat, int node) {
-        if (followers[owner][seat] != EMPTY) {
-            backed.get(followers[owner][seat]).remove(Integer.valueOf(owner));
+    private void assign(int owner, int position, int node) {
+        if (followers[owner][position] != EMPTY) {
+            backed.get(followers[owner][position]).remove(Integer.valueOf(owner));
         }
-        followers[owner][seat] = node;
+        followers[owner][position] = node;
         backed.get(node).add(owner);
     }
 }

@@ -46,8 +46,8 @@ final class Levelling {
                 total * (100 + TOLERANCE_PERCENT) / (100L * held.length),
                 (long) replicas * Math.ceilDiv(owners.length, held.length));
         if (!isLevel()) {
-            // Going copyset by copyset keeps new peers few. An owner's first group is left as the record of its
-            // copyset.
+            // Going copyset by copyset keeps new peers few. An owner's first group is left as the
+            // record of its copyset.
             IntStream.range(0, owners.length)
                     .boxed()
                     .collect(Collectors.groupingBy(group -> owners[group], TreeMap::new, Collectors.toList()))
@@ -85,8 +85,8 @@ final class Levelling {
 
     private void offer(int group, int[] takers) {
         int[] nodes = placed[group];
-        for (int seat = 1; seat < nodes.length; seat++) {
-            int giver = nodes[seat];
+        for (int position = 1; position < nodes.length; position++) {
+            int giver = nodes[position];
             if (held[giver] <= floor) {
                 continue;
             }
@@ -100,7 +100,7 @@ final class Levelling {
             }
             held[giver]--;
             held[best]++;
-            nodes[seat] = best;
+            nodes[position] = best;
         }
     }
 

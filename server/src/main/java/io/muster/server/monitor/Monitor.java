@@ -117,7 +117,7 @@ public final class Monitor {
         }
     }
 
-    /** Backups' samples are taken too, or one that became primary would report all that it ever applied. */
+    /** Followers' samples are taken too, or one that became primary would report all that it ever applied. */
     private List<HotObject> takeHottest() {
         List<HotObject> led = new ArrayList<>();
         for (GroupReplica group : node.replicas()) {

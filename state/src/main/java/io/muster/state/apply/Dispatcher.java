@@ -138,8 +138,8 @@ public final class Dispatcher {
     }
 
     private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
-        // The calls that a hook makes for one of its own have no identity, and cannot be put off once the first has
-        // run.
+        // The calls that a hook makes for one of its own have no identity, and cannot be put off
+        // once the first has run.
         if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
         }

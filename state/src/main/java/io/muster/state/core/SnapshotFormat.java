@@ -61,7 +61,7 @@ public final class SnapshotFormat {
         long version = in.varint();
         if (version < OLDEST_VERSION || version > VERSION) {
             throw new MalformedException(
-                    "the image has format " + version + ", but this build reads formats up to " + VERSION);
+                    "the snapshot has format " + version + ", but this build reads formats up to " + VERSION);
         }
         require(in.varint() == index, "a chunk is missing or out of order");
         return in;
@@ -75,7 +75,7 @@ public final class SnapshotFormat {
 
     public static void require(boolean holds, String otherwise) {
         if (!holds) {
-            throw new MalformedException("not a group's image: " + otherwise);
+            throw new MalformedException("not a group's snapshot: " + otherwise);
         }
     }
 }

@@ -133,7 +133,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             abandon();
             return null;
         }
-        invariant(!closed, "an abandoned image is not read");
+        invariant(!closed, "an abandoned snapshot is not read");
         for (int steps = 0;
                 steps < MAX_STEPS_PER_CHUNK && out.size() < SnapshotFormat.CHUNK_BYTES && !written;
                 steps++) {
@@ -146,7 +146,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
 
     @Override
     public long digest() {
-        invariant(written, "a digest is of a whole image");
+        invariant(written, "a digest is of a whole snapshot");
         return digest;
     }
 

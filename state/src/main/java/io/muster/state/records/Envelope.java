@@ -37,8 +37,8 @@ public final class Envelope {
      * on the operation alone.
      */
     public static long fingerprintOf(CallView call) {
-        // Such a call's record is numbered by its fingerprint, so stored records are found only by the hash that made
-        // them.
+        // Such a call's record is numbered by its fingerprint, so stored records are found only by
+        // the hash that made them.
         long operation =
                 call.kind() == CallHeader.POSITIONAL && !call.position().isChange()
                         ? plainHashOf(call)

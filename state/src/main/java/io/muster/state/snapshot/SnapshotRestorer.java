@@ -93,7 +93,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         ObjectType type = types.named(typeName.array(), typeName.position(), typeName.remaining());
         if (type == null) {
             String unknown = new String(typeName.raw(typeName.remaining()), UTF_8);
-            throw new MalformedException("the image holds an object of the unknown type '" + unknown + "'");
+            throw new MalformedException("the snapshot holds an object of the unknown type '" + unknown + "'");
         }
         key = objectKey;
         require(space.objects.find(key, name, 0, name.length) == null, "an object appears twice");

@@ -21,7 +21,7 @@ public final class CopyOnWrite {
     }
 
     public <T extends Open> T open(IntFunction<T> withNumber) {
-        invariant(open == null, "one image is open at a time");
+        invariant(open == null, "one snapshot is open at a time");
         T opened = withNumber.apply(++latest);
         open = opened;
         return opened;
@@ -63,7 +63,7 @@ public final class CopyOnWrite {
 
     /** A child goes on counting, because the objects that it takes carry their marks. */
     public CopyOnWrite forChild() {
-        invariant(open == null, "no image is open during a split");
+        invariant(open == null, "no snapshot is open during a split");
         CopyOnWrite child = new CopyOnWrite();
         child.latest = latest;
         return child;

@@ -31,7 +31,7 @@ final class Segments {
 
     private final Disk disk;
     private final StoreSettings settings;
-    private final Trash trash;
+    private final FileDeleter deleter;
     private final FreeSpace freeSpace;
     private final RandomGenerator salts;
     private final long lineage;
@@ -50,7 +50,7 @@ final class Segments {
             long lineage) {
         this.disk = disk;
         this.settings = settings;
-        this.trash = new Trash(disk, workers, freeSpace);
+        this.deleter = new FileDeleter(disk, workers, freeSpace);
         this.freeSpace = freeSpace;
         this.salts = salts;
         this.lineage = lineage;
@@ -133,6 +133,6 @@ final class Segments {
     }
 
     void deleteInBackground(String name) {
-        trash.add(name);
+        deleter.add(name);
     }
 }

@@ -124,8 +124,8 @@ class DamageTest {
     @Test
     void aSnapshotCutBetweenChunksHarmsOnlyItsOwnGroup() {
         Machine machine = withThreeEntries();
-        machine.snapshot(0, 2, "image of 0");
-        machine.snapshot(1, 9, "image of 1");
+        machine.snapshot(0, 2, "snapshot of 0");
+        machine.snapshot(1, 9, "snapshot of 1");
         MemoryDisk.Copy copy = machine.disk.copy();
         copy.files()
                 .compute(

@@ -127,7 +127,7 @@ class LineageTest {
 
     @Test
     void aMissingSnapshotEndsIt() throws IOException {
-        machine.snapshot(0, 1, "image");
+        machine.snapshot(0, 1, "snapshot");
         disk.delete(machine.files("snapshot-").getFirst());
         assertNewLineage();
     }

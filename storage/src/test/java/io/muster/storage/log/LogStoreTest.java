@@ -49,7 +49,7 @@ class LogStoreTest {
             machine.commit(1, index, "busy");
             if (store.logBytes() > 5000) {
                 for (int group : store.groupsPinningLog()) {
-                    machine.snapshot(group, group == 0 ? 1 : index, "image " + group);
+                    machine.snapshot(group, group == 0 ? 1 : index, "snapshot " + group);
                 }
             }
             assertThat(machine.disk.usedBytes()).isLessThan(15_000);
@@ -59,7 +59,7 @@ class LogStoreTest {
         Contents contents = machine.reboot();
         assertThat(contents.records().get(0)).isEqualTo(bytes("vote"));
         assertThat(entries(contents, 0)).containsExactly("awake");
-        assertThat(Model.of(contents).snapshots().get(0)).isEqualTo(Model.hex(bytes("image 0")) + "|");
+        assertThat(Model.of(contents).snapshots().get(0)).isEqualTo(Model.hex(bytes("snapshot 0")) + "|");
     }
 
     @Test
@@ -80,7 +80,7 @@ class LogStoreTest {
         machine.commit(3, 1, "c");
         assertThat(store.groupsPinningLog()).containsExactly(2, 5);
 
-        machine.snapshot(5, 1, "image");
+        machine.snapshot(5, 1, "snapshot");
         assertThat(store.groupsPinningLog()).containsExactly(2);
         assertThat(machine.files("log-")).hasSize(2);
 

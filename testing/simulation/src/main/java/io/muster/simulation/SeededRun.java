@@ -17,13 +17,13 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
 import io.muster.simulation.workload.Crowds;
-import io.muster.simulation.workload.OwnTypeCalls;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.ShortNamespace;
 import io.muster.simulation.workload.Stampedes;
 import io.muster.simulation.workload.TaskRun;
 import io.muster.simulation.workload.TrainingRun;
+import io.muster.simulation.workload.UserTypeCalls;
 import io.muster.simulation.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
@@ -191,7 +191,7 @@ public final class SeededRun {
                             "short", namespace -> workloads.add(new ShortNamespace(cluster, namespace, lifetime)));
         }
         if (dice.chance(0.3)) {
-            workloads.add(new OwnTypeCalls(cluster));
+            workloads.add(new UserTypeCalls(cluster));
         }
         if (dice.chance(0.4)) {
             cluster.operator()

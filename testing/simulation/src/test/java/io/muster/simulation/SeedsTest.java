@@ -98,7 +98,7 @@ class SeedsTest {
                 "crowd released",
                 "chains run again",
                 "type deployed",
-                "backup's image opened",
+                "backup's snapshot opened",
                 "training run completed"));
         Stream.of(Fault.values()).map(Fault::description).forEach(paths::add);
         Stream.of(Moment.values()).map(Moment::description).forEach(paths::add);

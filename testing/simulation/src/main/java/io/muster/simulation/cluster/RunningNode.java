@@ -127,7 +127,7 @@ public final class RunningNode {
     }
 
     private long countDeferred() {
-        world.count(machine, "turns of a backup thread");
+        world.count(machine, "turns of a follower thread");
         return SimulatedThread.SLEEP;
     }
 

@@ -35,7 +35,8 @@ public final class AbandonedBackups implements Workload {
         client.follow(client.muster().readAsync(Operation.NODE_TYPE, "node", "backup-open", group, backup))
                 .then(opened -> {
                     client.kill();
-                    cluster.world().count(client, opened.isOk() ? "backup's image opened" : "backup's image refused");
+                    cluster.world()
+                            .count(client, opened.isOk() ? "backup's snapshot opened" : "backup's snapshot refused");
                     if (dice.chance(0.7)) {
                         cluster.operator().changeEveryGroup("resume", List.of(backup), this::beginLater);
                     }

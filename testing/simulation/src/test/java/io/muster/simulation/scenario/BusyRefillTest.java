@@ -39,7 +39,7 @@ class BusyRefillTest extends Story {
     }
 
     @Test
-    void theBackupDoesNotWaitForTheSave() {
+    void theFollowerDoesNotWaitForTheSave() {
         wipe(c);
         c.start();
         assertThat(millisUntil(

@@ -36,7 +36,7 @@ class MemoryStoriesTest extends Story {
     }
 
     @Test
-    void aBurstOfSmallCallsStopsAtTheLimitOfTheSmallestBackup() {
+    void aBurstOfSmallCallsStopsAtTheLimitOfTheSmallestFollower() {
         c.crash();
         startSmall(c);
         untilHealthy();

@@ -111,7 +111,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void aBackupThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt() {
+    void aFollowerThatLoggedASplitMakesTheChildEvenIfASnapshotOvertakesIt() {
         add(1);
         cluster.operator().join();
         within(MINUTE, () -> cluster.newestMap().group(GROUP).splitAt() == CHILD);
@@ -126,7 +126,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void aBackupThatMissedASplitDoesNotCountAsASecondLostDisk() {
+    void aFollowerThatMissedASplitDoesNotCountAsASecondLostDisk() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);
@@ -141,7 +141,7 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
-    void aBackupThatMissedASplitNeedsNoWordFromADeadVoter() {
+    void aFollowerThatMissedASplitNeedsNoWordFromADeadVoter() {
         add(1);
         cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);

@@ -39,7 +39,7 @@ class PiecesStoriesTest extends Story {
     }
 
     @Test
-    void backupsGoOnFromSnapshotsThatWereTakenBetweenPieces() {
+    void followersGoOnFromSnapshotsThatWereTakenBetweenPieces() {
         SimulatedClient client = clientOnlyOf(a);
         Answer merge = client.call(MERGE);
         untilPiecesApplied(b, 20);

@@ -57,7 +57,7 @@ class ReplicationStoriesTest extends Story {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aBackupThatCannotHearThePrimaryDoesNotUnseatIt(boolean bothWays) {
+    void aFollowerThatCannotHearThePrimaryDoesNotUnseatIt(boolean bothWays) {
         long term = replicaOn(a).term();
         Cut cut = network.drop(bothWays ? between(a, c) : oneWay(a, c));
         world.runFor(10 * SECOND);
@@ -91,7 +91,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void anIdleGroupElectsTheBackupThatIsNotBehind() {
+    void anIdleGroupElectsTheFollowerThatIsNotBehind() {
         Cut lag = network.drop(around(b));
         add(2);
         world.runFor(5 * SECOND);
@@ -157,7 +157,7 @@ class ReplicationStoriesTest extends Story {
     }
 
     @Test
-    void aBackupBehindTheTrimmedLogRejoinsUnderLoad() {
+    void aFollowerBehindTheTrimmedLogRejoinsUnderLoad() {
         c.crash();
         IntStream.range(0, 4).forEach(_ -> keepAdding(5 * MILLISECOND));
         world.runFor(2 * SECOND);

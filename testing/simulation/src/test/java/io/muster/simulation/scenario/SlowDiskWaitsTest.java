@@ -43,7 +43,7 @@ class SlowDiskWaitsTest extends WaitsStory {
     }
 
     @Test
-    void aStalledPrimaryHandsOverEvenIfBothBackupsAreSlow() {
+    void aStalledPrimaryHandsOverEvenIfBothFollowersAreSlow() {
         slowDown(b, c);
         a.drive().stall(MINUTE);
         within(5 * SECOND, () -> replicaOn(a).primary() > a.id());

@@ -24,7 +24,7 @@ class StalledRefillTest extends Story {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aBackupWhoseDiskHangsInARefillDoesNotLetThePrimarysLogGrow(boolean inRefill) {
+    void aFollowerWhoseDiskHangsInARefillDoesNotLetThePrimarysLogGrow(boolean inRefill) {
         for (int i = 0; i < 100; i++) {
             set("value" + i % 10);
         }

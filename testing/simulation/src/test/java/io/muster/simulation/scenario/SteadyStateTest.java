@@ -67,7 +67,7 @@ class SteadyStateTest extends Story {
     }
 
     @Test
-    void aBackupThatWasDownNeedsOneSnapshot() {
+    void aFollowerThatWasDownNeedsOneSnapshot() {
         c.crash();
         write(2 * LOG_LIMIT_BYTES);
         c.drive().slowBy(5 * MILLISECOND);
@@ -79,7 +79,7 @@ class SteadyStateTest extends Story {
     }
 
     @Test
-    void aBackupWithASlowDiskNeedsNone() {
+    void aFollowerWithASlowDiskNeedsNone() {
         c.drive().slowBy(20 * MILLISECOND);
 
         write(4 * LOG_LIMIT_BYTES);

@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** Scripts for what makes rounds fast: combined merges, chains, direct writes, and backups that apply on another thread. */
+/** Scripts for what makes rounds fast: combined merges, chains, direct writes, and followers that apply on another thread. */
 final class FastPaths {
     private static final int WORKERS = 16;
     /** A primary first has its group's digests compared 30 to 90 s after its election. */
@@ -62,7 +62,7 @@ final class FastPaths {
         script.finish();
     }
 
-    /** No node restarts, since that would rebuild a backup's state from its log, and forget a mismatch. */
+    /** No node restarts, since that would rebuild a follower's state from its log, and forget a mismatch. */
     static void backupsAgree(Trial trial) throws IOException, InterruptedException {
         FastPaths script = new FastPaths(trial);
         trial.underMixedLoad();

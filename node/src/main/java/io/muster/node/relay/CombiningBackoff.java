@@ -4,7 +4,7 @@ package io.muster.node.relay;
  * Whether one client's calls should be combined with others'. A member that has run before, or that fails, has the rest
  * of its combined call sent again, so a client that is likely to cause that travels alone for a while.
  */
-final class CombiningRecord {
+final class CombiningBackoff {
     /** A copy is combined again after so many refusals that were probably another member's doing. */
     private static final int REFUSALS_FORGIVEN = 2;
 

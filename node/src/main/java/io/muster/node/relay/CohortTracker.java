@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Follows one relay's workers from the wait that released them to their next, and counts them back into their
  * {@link Cohort}. Only a call that is an arrival, or has one behind it in its chain, is ever held for a cohort.
  */
-final class RollCall {
+final class CohortTracker {
     /** So that a long chain is not read once for each of its calls. */
     private static final int MOST_CALLS_AHEAD = 8;
 
@@ -28,7 +28,7 @@ final class RollCall {
         int count;
     }
 
-    RollCall(Cohorts cohorts) {
+    CohortTracker(Cohorts cohorts) {
         this.cohorts = cohorts;
     }
 

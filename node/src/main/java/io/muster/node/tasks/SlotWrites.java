@@ -11,7 +11,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A batch's writes to one slot in one step, with its merges added up. Any number of threads may add to it at once. */
-final class Pile {
+final class SlotWrites {
     /** A piece is applied in one go, so it is kept to what takes about a millisecond. */
     private static final int PIECE_BYTES = 1 << 20;
 

@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** A deployed type under load, while its groups fail over, split, move, restart and get new code. */
-final class OwnTypeFaults {
-    private OwnTypeFaults() {}
+final class UserTypeFaults {
+    private UserTypeFaults() {}
 
     static void play(Trial trial) throws IOException, InterruptedException {
         Path jar = Turnstiles.writeJar(trial.rig.folder().resolve("turnstile.jar"));

@@ -13,16 +13,16 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes of some attempts, by step and slot, until they have been staged. Any thread may add to it. */
-final class Piles {
+final class BatchWrites {
     /** A part of an attempt has its own range of turns. */
     private static final int TURN_BITS = 24;
 
     /** Mostly for the calls that it becomes. */
-    private static final int BYTES_PER_PILE = 768;
+    private static final int BYTES_PER_PLACE = 768;
 
     private static final int WORTH_SHARING_BYTES = 1 << 20;
 
-    private final Map<Place, Pile> piles = new ConcurrentHashMap<>();
+    private final Map<Place, SlotWrites> byPlace = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
 
     /** What all the node's batches hold. */
@@ -35,7 +35,7 @@ final class Piles {
         }
     }
 
-    Piles(AtomicLong nodeBytes) {
+    BatchWrites(AtomicLong nodeBytes) {
         this.nodeBytes = nodeBytes;
     }
 
@@ -43,12 +43,12 @@ final class Piles {
         long gained = 0;
         for (AttemptWrite write : writes) {
             Place place = new Place(write.step(), write.slot());
-            Pile pile = piles.get(place);
-            if (pile == null) {
-                pile = piles.computeIfAbsent(place, _ -> new Pile());
-                gained += BYTES_PER_PILE;
+            SlotWrites atPlace = byPlace.get(place);
+            if (atPlace == null) {
+                atPlace = byPlace.computeIfAbsent(place, _ -> new SlotWrites());
+                gained += BYTES_PER_PLACE;
             }
-            gained += pile.add(write);
+            gained += atPlace.add(write);
         }
         bytes.addAndGet(gained);
         nodeBytes.addAndGet(gained);
@@ -64,7 +64,7 @@ final class Piles {
     }
 
     int size() {
-        return piles.size();
+        return byPlace.size();
     }
 
     /**
@@ -93,22 +93,22 @@ final class Piles {
     }
 
     private List<Upload.Piece> cut(int part) {
-        List<Upload.Piece> pieces = new ArrayList<>(piles.size());
+        List<Upload.Piece> pieces = new ArrayList<>(byPlace.size());
         long firstTurn = 0;
         long nextTurn = (long) part << TURN_BITS;
         int step = -1;
-        for (Map.Entry<Place, Pile> pile : new TreeMap<>(piles).entrySet()) {
-            Place place = pile.getKey();
+        for (Map.Entry<Place, SlotWrites> atPlace : new TreeMap<>(byPlace).entrySet()) {
+            Place place = atPlace.getKey();
             firstTurn = place.step == step ? firstTurn : nextTurn;
             step = place.step;
             long turn = firstTurn;
-            for (List<Pile.Entry> entries : pile.getValue().pieces()) {
+            for (List<SlotWrites.Entry> entries : atPlace.getValue().pieces()) {
                 pieces.add(new Upload.Piece(
-                        turn++, place.slot, entries, pile.getValue().longestTotal()));
+                        turn++, place.slot, entries, atPlace.getValue().longestTotal()));
             }
             nextTurn = Math.max(nextTurn, turn);
         }
-        piles.clear();
+        byPlace.clear();
         return pieces;
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Times the deployed example type beside a counter, for {@code bench/wide}. */
-final class OwnTypeCalls {
+final class UserTypeCalls {
     private static final long NANOS = 1_000_000_000;
     private static final int UNDER_WAY = 1000;
 

@@ -5,7 +5,7 @@ import io.muster.storage.disk.FreeSpace;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Deletes files on a thread of its own: at leisure, so that syncs are not held up, unless they come faster than that. */
-final class Trash {
+final class FileDeleter {
     private static final int LEISURELY_FILES = 3;
 
     private final Disk disk;
@@ -13,7 +13,7 @@ final class Trash {
     private final FreeSpace freeSpace;
     private final AtomicInteger files = new AtomicInteger();
 
-    Trash(Disk disk, WriterThreads workers, FreeSpace freeSpace) {
+    FileDeleter(Disk disk, WriterThreads workers, FreeSpace freeSpace) {
         this.disk = disk;
         this.workers = workers;
         this.freeSpace = freeSpace;

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Users' own types on real nodes. */
 @Timeout(180)
-class OwnTypesIT {
+class UserTypesIT {
     @TempDir
     static Path folder;
 

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Calls to a deployed type, some of which block, while a second version of it is deployed. */
-public final class OwnTypeCalls implements Workload {
+public final class UserTypeCalls implements Workload {
     private static final String TYPE = "turn";
     private static final List<String> METHODS = List.of("add", "add", "get", "take");
 
@@ -24,7 +24,7 @@ public final class OwnTypeCalls implements Workload {
     private int versionsDeployed;
     private boolean finishing;
 
-    public OwnTypeCalls(Cluster cluster) {
+    public UserTypeCalls(Cluster cluster) {
         this.cluster = cluster;
         dice = cluster.world().newDice();
         objects = dice.ints(2, 0, 1000).mapToObj(number -> "turn-" + number).toList();
