@@ -92,4 +92,16 @@ quiet. A round's workers therefore never have one. A node gives them half of its
   sends more than its share of 20,000 packets a second.
 - **The client finds slots itself,** with 50 lines of XXH3 for short names. Hints for each object would teach it nothing under Zipf's long tail.
 
+As built, with 24 load machines on two more sets of machines. One node of the second was saturated at half the others' packets, and set every tail.
+
+| p50, p99 in ms | Shortcuts | Relayed |
+|---|---|---|
+| 300,000/s, 600,000 objects, first set | 11.5, 55 | |
+| 300,000/s, second set | 18.6, 278; 15.2, 109 | 30.0, 487 |
+| 1,000,000/s, first set | 124, 6,431 | |
+| 1,000,000/s, second set | 190, 10,609 | **89, 1,335** |
+
+**At a million calls a second they lost.** The load machines were the limit. A connection that carries three calls a second acknowledges each reply
+in a packet of its own, so they sent a third more packets and fell behind. A client now uses no shortcuts while most of its calls take over 50 ms.
+
 The Python client has no shortcuts. Not measured: TLS, where a fleet's shortcuts cost each node 6,000 more handshakes over ten seconds.

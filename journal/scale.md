@@ -246,6 +246,19 @@ in 31 of the last 32 rounds, as a hot map and an allreduce do. Receipts are now 
 **Our guess had been wrong:** that uploads and totals no longer overlapped. Making them overlap shortens the tail by 9 ms and delays the
 uploads by 22, since they share the slowest machine's tunnel, and more totals are sent.
 
+## Faults on 48 nodes, and a reply lost on a half-open link
+
+Each fault was made once, at the primary of the busiest object, and lasted 4 s. Under the round of 64 KiB, which took 296 ms, a pause made one
+round take 554 ms, a partition 572, a stalled bulk connection 962 and a power loss 568. But three seconds after the partition had healed, when the node
+took its groups back, **a round took 4.3 s** and the next 1.1.
+
+Those are the timers of a large total and of a read. The homes had closed their links to the node during the partition, and its log shows that it found some of them
+closed only as it began to reply. A home sends again when its own link breaks, and its own had broken long before. Now a primary that loses a
+link tells the homes that it has lately replied to, when they next ask who leads. `HalfOpenLinkTest` waited for the timer without that.
+
+Under `mix --record` with shortcuts and 6,000 parties waiting, on the set with a saturated node, each second's worst wait was mostly 120 to 320 ms. A pause
+made it 645, a partition 583, a stalled connection 774 and a power loss 913. All 20.5 million calls were right.
+
 ## The next idea for each miss
 
 | Miss | Next |

@@ -56,6 +56,9 @@ final class Call {
     @Nullable
     Channel shortcut;
 
+    /** When it was first sent, if it is of a kind that takes shortcuts. */
+    long timedFrom = NEVER;
+
     Stage stage = Stage.OVER;
     long requestId;
     long waitLimitAt = NEVER;

@@ -245,6 +245,7 @@ public final class Engine {
         if (call == null || call.stage != Call.Stage.SENT) {
             return;
         }
+        shortcuts.onReply(call, now);
         if (result.status().outcome() == Status.Outcome.SEND_AGAIN) {
             call.retry |= result.status() != Status.NOT_SENT;
             calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);

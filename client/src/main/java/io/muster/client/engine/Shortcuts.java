@@ -26,6 +26,9 @@ final class Shortcuts {
     /** A client that often waits is in step with others, and they all call one object at once. */
     private static final int CALLS_PER_WAIT = 16;
 
+    /** If most calls take longer, something is overloaded, and thinly used connections would only add packets. */
+    private static final long SLOW = 50 * MILLIS;
+
     /** Larger calls are added up at home. */
     private static final int MOST_CALL_BYTES = 256;
 
@@ -50,6 +53,7 @@ final class Shortcuts {
     private Routes routes = Routes.NONE;
     private long periodEndsAt = Long.MIN_VALUE;
     private int credit;
+    private int slowCalls;
     private boolean busy;
     private long askAt = Long.MIN_VALUE;
     private long openAt = Long.MIN_VALUE;
@@ -70,6 +74,7 @@ final class Shortcuts {
             return home;
         }
         boolean small = isSmall(call);
+        call.timedFrom = small ? now : NEVER;
         count(small ? 1 : call.kind.waits() ? -CALLS_PER_WAIT : 0, now);
         if (!small || !busy || calls.size() > MOST_UNDER_WAY || calls.mightOvertake(call)) {
             return home;
@@ -83,9 +88,14 @@ final class Shortcuts {
             return home;
         }
         call.shortcut = direct;
-        call.resendAt = now + PATIENCE;
-        answerDue = Math.min(answerDue, call.resendAt);
+        answerDue = Math.min(answerDue, now + PATIENCE);
         return direct;
+    }
+
+    void onReply(Call call, long now) {
+        if (call.timedFrom < now - SLOW) {
+            slowCalls++;
+        }
     }
 
     void use(Routes newer) {
@@ -103,10 +113,10 @@ final class Shortcuts {
         }
         answerDue = NEVER;
         for (Call call : calls.all()) {
-            if (call.shortcut != null && now >= call.resendAt) {
+            if (call.shortcut != null && now >= call.timedFrom + PATIENCE) {
                 to(call.shortcut.address).close(now);
             } else if (call.shortcut != null) {
-                answerDue = Math.min(answerDue, call.resendAt);
+                answerDue = Math.min(answerDue, call.timedFrom + PATIENCE);
             }
         }
     }
@@ -127,9 +137,10 @@ final class Shortcuts {
 
     private void count(int calls, long now) {
         if (now >= periodEndsAt) {
-            busy = credit >= BUSY_CALLS && now < periodEndsAt + PERIOD;
+            busy = credit >= BUSY_CALLS && 2 * slowCalls < credit && now < periodEndsAt + PERIOD;
             periodEndsAt = now + PERIOD;
             credit = 0;
+            slowCalls = 0;
         }
         credit += calls;
     }

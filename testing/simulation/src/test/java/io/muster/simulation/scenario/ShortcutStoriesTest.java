@@ -57,6 +57,18 @@ class ShortcutStoriesTest extends Story {
     }
 
     @Test
+    void aClientWhoseCallsAreSlowOpensNone() {
+        for (int call = 0; call < 500; call++) {
+            if (call % 10 == 0) {
+                client.openSockets().getFirst().stallReplies(9 * PAUSE);
+            }
+            client.call(ADD);
+            world.runFor(PAUSE);
+        }
+        assertThat(machinesOf(client)).containsExactly(home);
+    }
+
+    @Test
     void aHotGroupIsLeftToTheHomesUntilItCools() {
         takeTheShortcut();
         SimulatedClient crowd = clientOnlyOf(b);
