@@ -3,6 +3,7 @@ package io.muster.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -10,6 +11,7 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork.Bounds;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -224,6 +226,29 @@ class LinksTest {
         ada.sendBulk(bob, (byte) 2);
         assertThat(bob.nextPacket()).containsExactly(2);
         assertThat(bob.acceptedConnections()).isEqualTo(2);
+    }
+
+    @Test
+    void aBusyLinkHasAHighDescriptorUntilItCloses() throws Exception {
+        assumeTrue(transport().name().equals("epoll")
+                && Descriptors.ofThisProcess().maxClients() > 12_100);
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        for (int i = 0; i < 1000; i++) {
+            ada.send(bob, (byte) 1);
+            bob.nextPacket();
+        }
+        assertThat(highDescriptors()).isEqualTo(1);
+
+        ada.reset(bob);
+        awaitConnections(0, ada, bob);
+        assertThat(highDescriptors()).isZero();
+    }
+
+    private static long highDescriptors() {
+        return Arrays.stream(new File("/proc/self/fd").list())
+                .filter(number -> Integer.parseInt(number) >= 16_000)
+                .count();
     }
 
     @Test

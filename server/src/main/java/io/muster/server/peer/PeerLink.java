@@ -8,6 +8,7 @@ import io.muster.node.env.Lane;
 import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,7 @@ final class PeerLink {
     private boolean used;
     private long writtenAt = nextDialNanos;
     private boolean held;
-    private int writes;
+    private long writes;
 
     PeerLink(PeerNetwork network, Peer peer, Lane lane) {
         this.network = network;
@@ -189,6 +190,9 @@ final class PeerLink {
         writtenAt = now;
         if (lane == Lane.DATA && ++writes % WRITES_WHEN_BUSY == 0) {
             network.keepBulkOpen(peer.id(), peer.address());
+            if (writes == WRITES_WHEN_BUSY && socket.channel() instanceof EpollSocketChannel channel) {
+                HighDescriptors.giveOneTo(channel);
+            }
         }
         network.stalls().onWrite(socket.channel(), now);
         outbox.flushTo(socket.channel());
@@ -206,6 +210,7 @@ final class PeerLink {
     private void use(LinkSocket socket) {
         cancelDial();
         open = socket;
+        writes = 0;
         rival = null;
         used = true;
         peer.linkOpened();

@@ -13,6 +13,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -75,6 +76,9 @@ public final class PeerNetwork implements Network {
         stalls = new StallWatch(nodeThread);
         prober = new Prober(nodeThread, transport, self.security());
         dialer = dialerOn(nodeThread, transport);
+        if (Epoll.isAvailable()) {
+            HighDescriptors.prepare();
+        }
         nodeThread.every(bounds.idleMillis(), () -> peers.values().forEach(all -> all.forEach(Peer::retireIdleLinks)));
     }
 

@@ -5,8 +5,8 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
 /** Links the system calls that the JDK does not offer. */
-final class Libc {
-    interface Call {
+public final class Libc {
+    public interface Call {
         long make() throws Throwable;
     }
 
@@ -17,12 +17,12 @@ final class Libc {
     }
 
     @SuppressWarnings("restricted")
-    static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
+    public static MethodHandle link(String name, FunctionDescriptor signature, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature, options);
     }
 
-    static long call(Call call) {
+    public static long call(Call call) {
         try {
             return call.make();
         } catch (Throwable e) {
