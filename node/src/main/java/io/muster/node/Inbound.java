@@ -101,16 +101,19 @@ record Inbound(
             }
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
-            case VIA -> {
-                ForwardingHeader forwarding = ForwardingHeader.read(in);
-                if (forwarding.destination() == id) {
-                    dispatch(origin, forwarding.sender(), forwarding.way(), forwarding.topic(), in);
-                } else if (forwarding.topic() == Topic.SHARED_REPLIES) {
-                    results.passOn(forwarding, in);
-                } else {
-                    junctions.passOn(forwarding, in, combined -> combining.hold(forwarding.destination(), combined));
-                }
-            }
+            case VIA -> onForwarded(origin, in);
+        }
+    }
+
+    /** Apart, or its first use, in a failover, would make the JVM compile all of {@link #dispatch} again. */
+    private void onForwarded(Origin origin, ByteReader in) {
+        ForwardingHeader forwarding = ForwardingHeader.read(in);
+        if (forwarding.destination() == id) {
+            dispatch(origin, forwarding.sender(), forwarding.way(), forwarding.topic(), in);
+        } else if (forwarding.topic() == Topic.SHARED_REPLIES) {
+            results.passOn(forwarding, in);
+        } else {
+            junctions.passOn(forwarding, in, combined -> combining.hold(forwarding.destination(), combined));
         }
     }
 

@@ -224,9 +224,11 @@ public final class Junctions {
     }
 
     private ByteWriter begin(int destination, Way way, Lane lane, Topic topic) {
-        return way.isDirect()
-                ? peers.begin(destination, lane, topic)
-                : new ForwardingHeader(self, destination, way, topic).write(peers.begin(way.first(), lane, Topic.VIA));
+        return way.isDirect() ? peers.begin(destination, lane, topic) : beginForwarded(destination, way, lane, topic);
+    }
+
+    private ByteWriter beginForwarded(int destination, Way way, Lane lane, Topic topic) {
+        return new ForwardingHeader(self, destination, way, topic).write(peers.begin(way.first(), lane, Topic.VIA));
     }
 
     private Way wayBackTo(int node) {

@@ -81,6 +81,12 @@ public final class Peers {
             this.node = node;
             this.lane = lane;
         }
+
+        void attach(ByteReader bytes) {
+            attachments.add(
+                    new Attachment(new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), packet.size()));
+            attachedBytes += bytes.remaining();
+        }
     }
 
     public Peers(
@@ -154,9 +160,7 @@ public final class Peers {
         if (bytes.remaining() < ATTACHED_BYTES || outbox.lane != Lane.BULK || outbox.node == self) {
             outbox.packet.raw(bytes.array(), bytes.position(), bytes.remaining());
         } else {
-            outbox.attachments.add(new Attachment(
-                    new ByteReader(bytes.array(), bytes.position(), bytes.remaining()), outbox.packet.size()));
-            outbox.attachedBytes += bytes.remaining();
+            outbox.attach(bytes);
         }
     }
 
