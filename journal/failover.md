@@ -144,5 +144,50 @@ the backups' rule: 340 ms for a node that has answered each ping within 50 ms fo
 A ping that waits behind an upload counts as late, which a test of slow uploads showed us.
 
 Nothing was changed for a killed primary or a rolling restart. In the simulator no call waits over 25 ms in a rolling restart, a join,
-a drain or a split (`PlannedWaitsTest`), so what real nodes add is pauses and cold code, and no timer of ours. One idea was left untried: a dying process closes its sockets from the last to the first,
-so links to peers with high descriptors would start the election up to 40 ms sooner. [Ways between nodes](ways.md) has broken and stalled links.
+a drain or a split (`PlannedWaitsTest`), so what real nodes add is pauses and cold code, and no timer of ours. [Ways between nodes](ways.md) has broken and stalled links.
+
+## Slower than 442e9e6, and why
+
+A kill cost 294 ms against that release's 207, and silence 802 against 637. A scratch build counted, in every 10 ms, each process's accepts, calls,
+replies, syncs and pauses, and each thread's processor time, beside the compiler's log. All runs are of `mix --rate 150000 --parked 6000` on a quiet machine.
+
+| What it showed | Change |
+|---|---|
+| Kills took either about 160 ms or about 365. In the slow ones nothing was answered for 60 ms after the election. The backlog was large enough for the bulk lane, whose link was only then dialed, and waited behind 1,000 clients to be accepted. | A busy link keeps the bulk link open. |
+| C2 took two of each survivor's four cores for 300 ms. The limits on traps cover neither type speculation nor handlers that no exception has reached, so the first broken socket and the first vote threw away the main methods. | Two more flags. C2 then took about half a core. |
+| A pause of 8 to 16 ms fell into nearly every failover. The classes filled 21 MB, where the JVM first collects them, so the lambdas that a failover links began a whole cycle. | `MetaspaceSize` |
+| Batches of replies took turns, so the oldest and largest ended last. | Only those with a shared result take turns. |
+| The links closed 20 to 60 ms after the first clients' sockets, so the election ran amid the clients' handshakes. | A busy link has a second, high descriptor. In a test with 2,000 sockets, it closed after 3 ms instead of 36 to 42. |
+| The first forwarded probe and the first attached entry each threw away a hot method. | Those branches are methods of their own, which C2 does not inline before they have run. |
+
+| Build, in the order tried | Kill, ms | Silence, ms |
+|---|---|---|
+| 442e9e6 | 307, 181 | 647 |
+| Before | 248, 308 | 722 |
+| The two flags | 158 | 676 |
+| Those, with C2's threads under `SCHED_IDLE` | 369 | |
+| Those, with less inlining and one C2 thread | 364 | |
+| Those, with less inlining, `SCHED_IDLE`, and every branch compiled in the generator | 169 | 674 |
+| The flags, the bulk link and replies in order | 183, 151, 219 | 575, 557, 545 |
+| That, with every branch compiled in the generator | 189 | 605 |
+| That, with relays at nice 5 and C2 at 10, so that the node thread and the log go first | 250, 315 | 570, 614 |
+
+The rows with 369 and 364 are the ones that showed the bulk link, and say nothing about their flags. Loading all of a node's classes at its start
+was tried and removed: C2 leaves out a branch whose own reference to a class is unresolved, even if the class is loaded.
+
+## Tasks
+
+A kill in `bench tasks` with merges of 32 KiB gave rounds of 1,320, 1,311 and 1,052 ms, among others of about 270, on a busy machine. Batches that share a piece
+waited a whole second for the dead node's. They now wait as long as their tasks have taken, from 250 ms to that second, and others apply a dead node's
+committed batch after 200 ms instead of 500. A round of 3.7 s had been reported, which eight kills did not repeat.
+
+## Stalls and cuts, on real sockets
+
+Three nodes in network namespaces, behind a router that dropped packets by `ip rule`, under `mix` at 10,000/s on a busy machine:
+
+| Dropped | Worst wait |
+|---|---|
+| One connection: the idle bulk link; heartbeats; calls | 37; 108; 364 ms |
+| Everything between two nodes, for 7 s; for 20 s | 272; 289 ms, and no client was moved in the second |
+
+Late in the first of those cuts, one second had a wait of 1.1 s. That run had no trace, and the longer one did not repeat it.
