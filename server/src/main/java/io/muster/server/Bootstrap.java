@@ -34,7 +34,7 @@ final class Bootstrap {
     /** Several of the gaps at which running nodes dial a member that is down. */
     private static final Duration LISTENING = Duration.ofMillis(700);
 
-    private static final int QUIET_ROUNDS = 20;
+    private static final int QUIET_POLLS = 20;
 
     private final ServerSettings settings;
     private final Listener listener;
@@ -108,23 +108,23 @@ final class Bootstrap {
         }
         Prober prober = listener.prober();
         String logged = "";
-        for (int round = 1; ; round++) {
+        for (int poll = 1; ; poll++) {
             Set<Address> asked = new LinkedHashSet<>(settings.join());
             founder.whomToAsk().forEach(address -> asked.add(Address.parse(address)));
-            Founder.Outcome outcome = founder.endRound(ask(prober, asked));
+            Founder.Outcome outcome = founder.endPoll(ask(prober, asked));
             if (outcome == Founder.Outcome.HAS_IDENTITY) {
                 return;
             }
             String wait = founder.describeWait();
             listener.explainWait(wait);
-            if (!wait.equals(logged) && (round >= QUIET_ROUNDS || outcome == Founder.Outcome.TOO_LATE)) {
+            if (!wait.equals(logged) && (poll >= QUIET_POLLS || outcome == Founder.Outcome.TOO_LATE)) {
                 LOG.info("Not serving yet: {}", wait);
                 logged = wait;
             }
             // The other founders may all have left a cluster that still dials this address.
             List<Address> members = outcome == Founder.Outcome.TOO_LATE
                     ? founder.membersOfNamesake().stream().map(Address::parse).toList()
-                    : round % QUIET_ROUNDS == 0 ? listener.founders.callersFrom(name) : List.of();
+                    : poll % QUIET_POLLS == 0 ? listener.founders.callersFrom(name) : List.of();
             if (!members.isEmpty()) {
                 NodeIdentity identity = new Joiner(settings, listener, members).joinIfAdmitted();
                 if (identity != null) {

@@ -20,7 +20,7 @@ public final class CodeThread {
     /** So that a lane is not kept waiting for long because the process had to start, or was frozen, during its job. */
     private static final long MAX_CHARGED_NANOS = 100_000_000;
 
-    /** Every replica checks every round, so an equal share would take most of a busy cluster's time from its callers. */
+    /** Every replica checks every outcome, so an equal share would take most of a busy cluster's time from its callers. */
     private static final int CHECK_COST_FACTOR = 16;
 
     private record Job(long bytes, int costFactor, LongSupplier work) {}

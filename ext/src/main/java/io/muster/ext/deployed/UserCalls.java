@@ -238,7 +238,7 @@ public class UserCalls implements CallHook {
             return null;
         }
         long maxCharge = room.ceiling() - namespaces.clocks.charged;
-        programs.thread.submit("rounds", () -> {
+        programs.thread.submit("outcomes", () -> {
             long nanos = begun.make(programs, maxCharge);
             programs.thread.onNodeThread(whenReady);
             return nanos;

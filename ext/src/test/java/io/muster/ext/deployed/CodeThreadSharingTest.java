@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-/** How reads, rounds and checks share a code thread that has more work than it can do. */
+/** How reads, outcomes and checks share a code thread that has more work than it can do. */
 class CodeThreadSharingTest {
     private static final long NANOS_PER_CALL = 100_000;
 
@@ -61,15 +61,15 @@ class CodeThreadSharingTest {
         }
 
         while (ran.size() < 3000) {
-            byte[] rounds = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
-            if (rounds == null) {
+            byte[] outcomes = primary.state.proposeOutcomes(1, Room.UNLIMITED, () -> {});
+            if (outcomes == null) {
                 takeTurns(1);
             } else {
-                primary.state.applyOutcomes(new ByteReader(rounds), primary.inbox);
+                primary.state.applyOutcomes(new ByteReader(outcomes), primary.inbox);
             }
         }
 
-        // Nearly half each for reads and rounds, and a little for checks.
+        // Nearly half each for reads and outcomes, and a little for checks.
         assertThat(Collections.frequency(ran, "look")).isBetween(1300, 1500);
     }
 

@@ -31,8 +31,8 @@ class StagedDeployedCallsTest extends StagingStory {
     }
 
     private void runDeployedCode() {
-        for (byte[] rounds; (rounds = replica.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})) != null; ) {
-            replica.state.applyOutcomes(new ByteReader(rounds), replica.inbox);
+        for (byte[] outcomes; (outcomes = replica.state.proposeOutcomes(1, Room.UNLIMITED, () -> {})) != null; ) {
+            replica.state.applyOutcomes(new ByteReader(outcomes), replica.inbox);
         }
     }
 

@@ -18,7 +18,7 @@ public final class Commands {
     public static final int AUDIT = CALLS + 2;
 
     /** How calls of deployed types ended, as the primary ran them. */
-    public static final int ROUNDS = CALLS + 3;
+    public static final int OUTCOMES = CALLS + 3;
 
     /** Varint slots, falling: a group that version 0.1.0 forced gave up the range from each. Only replayed. */
     public static final int LEGACY_CEDE = CALLS + 4;
@@ -77,8 +77,8 @@ public final class Commands {
         return new ByteWriter().u8(SPLIT).varint(slot).toArray();
     }
 
-    public static byte[] rounds(byte[] rounds) {
-        return new ByteWriter(1 + rounds.length).u8(ROUNDS).raw(rounds).toArray();
+    public static byte[] outcomes(byte[] outcomes) {
+        return new ByteWriter(1 + outcomes.length).u8(OUTCOMES).raw(outcomes).toArray();
     }
 
     public static byte[] audit() {

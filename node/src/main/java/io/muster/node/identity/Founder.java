@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The first founder draws the id once it has seen all the tokens, and the id is good for those tokens alone. So the same
  * commands make another cluster each time, and a folder that was prepared again cannot bring empty replicas into the old.
  *
- * <p>Its owner asks in rounds. Whatever this class writes must be durable before the node tells anybody anything.
+ * <p>Its owner polls the others. Whatever this class writes must be durable before the node tells anybody anything.
  */
 public final class Founder {
     private static final int PLAN_KEY = -3;
@@ -38,9 +38,9 @@ public final class Founder {
     private final Set<String> disagreeing = new TreeSet<>();
     private final Set<String> membersOfNamesake = new TreeSet<>();
     private boolean isConfirming;
-    private int round;
+    private int poll;
 
-    /** How a round of questions ended. */
+    /** How a poll ended. */
     public enum Outcome {
         WAITING,
         /** The folder now has its {@link NodeIdentity}. */
@@ -96,7 +96,7 @@ public final class Founder {
         return self.encode();
     }
 
-    /** The addresses to ask in the next round. Anybody but the first founder asks two, so a large founding stays cheap. */
+    /** The addresses to ask in the next poll. Anybody but the first founder asks two, so a large founding stays cheap. */
     public List<String> whomToAsk() {
         List<Member> others = firstMap.members().stream()
                 .filter(member -> member.id() != self.node())
@@ -105,13 +105,13 @@ public final class Founder {
                 ? others.stream()
                         .filter(member -> !tokens.containsKey(member.id()))
                         .toList()
-                : List.of(others.getFirst(), others.get(round % others.size()));
+                : List.of(others.getFirst(), others.get(poll % others.size()));
         return asked.stream().map(Member::address).distinct().toList();
     }
 
     /** Takes the statements of those that answered, by address. Nodes that are no founders may be among them. */
-    public Outcome endRound(Map<String, List<byte[]>> statements) {
-        round++;
+    public Outcome endPoll(Map<String, List<byte[]>> statements) {
+        poll++;
         membersOfNamesake.clear();
         List<Founded> namesakes = new ArrayList<>();
         statements.forEach((address, said) -> said.forEach(bytes -> {
@@ -138,7 +138,7 @@ public final class Founder {
         return isFirst() ? decideIfAllHaveAnswered() : Outcome.WAITING;
     }
 
-    /** Where the last round met a cluster of this name. */
+    /** Where the last poll met a cluster of this name. */
     public List<String> membersOfNamesake() {
         return List.copyOf(membersOfNamesake);
     }

@@ -90,7 +90,7 @@ final class EntryApplier {
                 case Commands.CALLS -> applyCalls(entry);
                 case Commands.SPLIT -> splits.applySplit(entry);
                 case Commands.LEGACY_CEDE -> splits.applyCession(entry);
-                case Commands.ROUNDS -> group.state().applyOutcomes(entry.body(), replies());
+                case Commands.OUTCOMES -> group.state().applyOutcomes(entry.body(), replies());
                 case Commands.AUDIT -> groups.snapshots.audit(group);
                 default ->
                     invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);

@@ -324,9 +324,9 @@ public final class GroupReplica {
         Leader leader = replica.leader();
         if (state != null && !isBusy() && (leader == null ? !state.owesCalls() : leader.acceptsProposals())) {
             Room room = primary == null ? offer.room() : primary.room();
-            byte[] rounds = state().proposeOutcomes(leader == null ? 0 : replica.term(), room, this::wake);
-            if (leader != null && rounds != null) {
-                leader.propose(Commands.rounds(rounds));
+            byte[] outcomes = state().proposeOutcomes(leader == null ? 0 : replica.term(), room, this::wake);
+            if (leader != null && outcomes != null) {
+                leader.propose(Commands.outcomes(outcomes));
             }
         }
     }

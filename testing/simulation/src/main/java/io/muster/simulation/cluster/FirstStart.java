@@ -92,7 +92,7 @@ final class FirstStart {
             }
         }
         life.after(cluster.network().delay(), () -> {
-            Founder.Outcome outcome = founder.endRound(statements);
+            Founder.Outcome outcome = founder.endPoll(statements);
             if (outcome == Founder.Outcome.HAS_IDENTITY) {
                 onceSynced(machine::restart);
             } else if (outcome == Founder.Outcome.TOO_LATE && cluster.health().primaryOf(Slots.DIRECTORY) >= 0) {
