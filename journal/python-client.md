@@ -84,3 +84,24 @@ So compiling the package costs more than `typing` did. pip writes bytecode as it
 sources, and wrote none where `PYTHONDONTWRITEBYTECODE` was set, as it was here. That may be part of the 53 ms that it had
 shown. It now unsets the variable. Five alternating sets of it gave 42, 38, 37, 47 and 58 ms with `typing`, and 24, 42, 26, 34 and 28
 without. Three sets just before, without it, gave 25, 37 and 44.
+
+## What a round costs a worker
+
+`python/bench/rounds.py`, with 16 worker processes, doubles and CPython 3.11, on the machine and cores of [Performance](../docs/performance.md) with nothing else running.
+Three runs of 150 rounds each, on warm nodes. The CPU time is the median worker's, kernel included.
+
+| | Median round, ms | A worker's CPU, µs a round |
+|---|---|---|
+| `round`, 4 KiB | 7.3, 7.1, 7.5 | 778, 805, 899 |
+| `tasks`, 4 KiB | 10.0, 8.9, 9.7 | 978, 890, 997 |
+| `allreduce`, 4 KiB | 2.2, 1.9, 2.2 | 302, 261, 314 |
+| `round`, 32 KiB | 13.9, 12.0, 13.8 | 1,064, 976, 1,018 |
+| `tasks`, 32 KiB | 12.7, 11.6, 12.9 | 1,351, 1,204, 1,385 |
+| `allreduce`, 32 KiB | 2.9, 2.5, 2.7 | 363, 307, 346 |
+
+So a worker computes for about a millisecond of a round, and is billed for 70 to 150 ms of waiting in a fleet of 6,000. With 16 workers, trips count and not bytes:
+tasks take five against the barrier's four, and **at 4 KiB they take 1.3 times as long**. Fleets of 6,000 Python processes were not timed.
+
+The profile is flat. A round makes about 660 function calls, or 800 with tasks, and no function has over 4% of the time but the encoder of values, with 6% in tasks.
+Shortcuts for rows of doubles, null results, short hints, two-byte numbers and a chain's first sending were tried. In a loop of its own the best saved 2 µs,
+and three alternating runs of each workload showed no difference, so none was kept. A large gain would need a compiled engine, and the client would no longer be pure Python.

@@ -139,9 +139,47 @@ Two runs each, in turn:
   so one process holds 384 MB of copies through a round, and its collector stalls. With a second copy for the call, the median was 1.4 to 3.5 s.
 - The read was a third round trip, and a profile was mostly sockets. Sending the value with the news that all is done took the nodes' CPU for a round of 2,000 workers from 1.2
   times a barrier's to about 1.1, and the workers' from 1.4 to 1.2. The load was 65 to 100, so the times say nothing.
-- At 32 KiB, staging a node's 16 MB of totals takes 60 to 100 ms after its last attempt, on one thread. Encoding on all relays, or sending the cold keys
-  early, has not been tried.
+- At 32 KiB, staging a node's 16 MB of totals takes 60 to 100 ms after its last attempt, on one thread. The next section deals with that.
 - A worker could begin last round's task without waiting for its claim. That saves a trip only for tasks of a few milliseconds, and runs bodies for sets that are over, so it was not built.
+
+## Catching up with the barrier at 32 KiB
+
+On a quiet machine the round with tasks took 272 ms against 164. Three causes were found, and fixed in this order:
+
+| Cause | Change |
+|---|---|
+| Tasks copied their arrays, where plain merges could lend, so the workers' collector stalled. | Their writes borrow too (41e059db). |
+| One thread encoded a node's 16 MB before the first piece left, while the logs stood idle. | All its relays encode, and each piece leaves at once (f5cd3cf4). |
+| Each node staged its own totals, so a round logged three times what a barrier's does. | Primaries add up the nodes' last batches, which then commit together or not at all (223cf8f0). |
+
+They were timed only together. The machine and cores were those of [Performance](../docs/performance.md), with nothing else running. Old (764282ed) and new took turns,
+on a fresh cluster each time, and each figure is from 2 or 3 seconds. `bench tasks` checks every total in the new version, and did not in the old.
+
+| Doubles, 6,000 workers | Tasks, median ms | Barrier, median ms | Tasks' log, MB a round | Barrier's |
+|---|---|---|---|---|
+| 32 KiB, old; the barrier ran first | 1,683, 280, 262 | 419, 236, 207 | 72, 44, 49 | 22, 16, 15 |
+| 32 KiB, new; the barrier ran first | 159, 146, 153 | 238, 152, 189 | 13, 13, 13 | 15, 17, 15 |
+| 4 KiB, new; both warm | 73, 63, 71 | 68, 66, 68 | 5.0, 4.8, 4.9 | 5.1, 5.7, 5.5 |
+
+## What one task costs
+
+A run of 60,000 tasks was reported not to finish in a minute, without its command. `bench/ManyTasks.java` looked for the cause. Nothing grew with the
+size of the set: with 64 to 6,000 workers it took 1 to 8 s on a busy machine, also with batches, with a map for each task, and with 60,000 workers on shared connections.
+With 32 KiB for each task it took 4 to 8 s, and once 21 s at a load of 78. But 8 workers did only 1,000 tasks a second, and one worker 100. A task took five replicated trips in a row: claim,
+stage, decide, apply, and telling the set.
+
+While tasks are left to hand out, the set cannot be done. So the node now claims while it applies, and does not wait for the set to be told, which leaves three trips.
+The worker still gets its next task only after its writes have been made, since that task may read them.
+
+| Tasks a second, in the third set of each run, on the quiet machine | Five trips | Three |
+|---|---|---|
+| 1 worker | 298, 331, 353 | 388, 459, 390 |
+| 8 workers | 1,317, 1,497, 1,542 | 2,108, 2,241, 2,038 |
+| 600 workers, 60,000 tasks | | 83,000, 89,000, 75,000 |
+
+The newer runs' nodes had done two more workloads before, so they were warmer. **One worker would still need 150 s for 60,000 empty tasks,** and `batch=` saves it nothing,
+since it waits for each finish. The next idea is to send a batch's finishes without waiting. It was not built, because it changes what workers can rely on: a task could miss the
+writes of the one before it, and leaving a `with` block would no longer mean that the task has counted.
 
 ## Tasks that stay with their data
 
