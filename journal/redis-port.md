@@ -88,8 +88,9 @@ judged too much risk to the main job, and then built once staged tasks had shown
   connections have a pipeline, which gave 26,000 and 24,000. These are single runs on a machine with a load of 55 to 80.
 - **A locked-out call must not pause.** It was first put off like any other, with pauses that grow, while a busy pipeline holds its keys about half the time.
   A reader of one of those keys had a p99 of 194 ms, and at worst 753. Sent again at once for its first 50 ms, it had 20 and 11 ms in two runs, and at worst 217 and 19.
-  Combined totals are still put off in the usual way.
+  Calls that outlasted those 50 ms still waited up to 1.8 s among node kills, where readers of other keys waited 0.2. Their pauses now grow 32 times more slowly,
+  and the worst wait in four kills was 0.42 s against 0.29. Combined totals are still put off in the usual way.
 
-`WaveTest` plays 2,000 interleavings of a caller that dies at any step, primaries that take over and snapshots. On real nodes, three writers made
+`WaveTest` plays 2,000 interleavings of a caller that dies at any step, primaries that take over and snapshots. It caught three planted bugs of three. On real nodes, three writers made
 2.6 million increments through 15 pauses and 6 kills, while six readers made 36,000 pairs of reads against the order. No reply, pair or final count was wrong.
 The simulator does not run the Redis port.

@@ -53,19 +53,23 @@ final class CallSender {
 
     /** The longer a call has been put off, the longer it pauses, so that an overloaded group can drain. */
     void defer(PendingCall call) {
-        long now = home.nowMillis();
-        long pause = Math.clamp((now - call.receivedAt) / 2, 5, FIRST_RESEND_MILLIS / 2);
-        call.resendAt = now + pause + random.nextLong(pause);
-        call.deferred = hasPutOff = true;
+        pause(call, (home.nowMillis() - call.receivedAt) / 2);
     }
 
-    /** A pipeline locks the object again within milliseconds, so a call that paused could miss its turn time after time. */
+    /** A pipeline locks the object again within milliseconds, so a call must try often to find it free. */
     void onLocked(PendingCall call) {
-        if (call.isSmall() && call.share != Share.WAITING && home.nowMillis() - call.receivedAt < USUAL_LOCK_MILLIS) {
+        long waited = home.nowMillis() - call.receivedAt;
+        if (call.isSmall() && call.share != Share.WAITING && waited < USUAL_LOCK_MILLIS) {
             send(call, true);
         } else {
-            defer(call);
+            pause(call, waited / 64);
         }
+    }
+
+    private void pause(PendingCall call, long millis) {
+        long least = Math.clamp(millis, 5, FIRST_RESEND_MILLIS / 2);
+        call.resendAt = home.nowMillis() + least + random.nextLong(least);
+        call.deferred = hasPutOff = true;
     }
 
     /** The total was in a sum that could not run. If it may be at fault it goes alone, or the next sum would be spoiled too. */
