@@ -151,3 +151,13 @@ print(stats.merge_and_get("k", array.array("q", [1])), threading.active_count())
 print({{"numpy", "asyncio", "ssl", "inspect", "typing", "re"}} & set(sys.modules))
 """
     assert output_of(python("-S", "-c", program)) == "array('q', [1]) 1\nset()\n"
+
+
+@pytest.mark.parametrize("vector", [numpy.ones(4, "float16"), numpy.zeros(9_000_000)], ids=["type", "length"])
+def test_a_contribution_that_cannot_be_encoded_fails_its_round(client, vector):
+    sums = client.allreduce("sums", 2)
+    sums.contribute(0, 0, numpy.ones(4))
+    with fails_with(DidNotHappenError, Status.BAD_ARGUMENT):
+        sums.reduce(1, 0, vector)
+    with pytest.raises(muster.MusterError, match=r"ABORTED.*party 1 was refused"):
+        sums.total(0, limit=5)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Mapping
 
 from ._engine.request import Kind, Request
+from ._errors import DidNotHappenError
 from ._handle import Form, Handle, Target, checked_deadline, given, millis, remote
 from ._typing import Any, Literal, NamedTuple
 
@@ -232,25 +233,32 @@ class Allreduce(SharedObject[Form]):
         self.parties = parties
         self.how = how
 
+    def _give(self, kind: Kind, method: str, party: int, round: int, *rest: object) -> Request[Any]:
+        """A contribution that cannot be encoded is refused by the object, or the others would wait for it for ever."""
+        try:
+            return self._request(kind, method, self.parties, party, round, *rest)
+        except DidNotHappenError as error:
+            return self._request("change", "fail", party, round, error.message)
+
     @remote
     def reduce(self, party: int, round: int, vector: object) -> Request[Any]:
         """Contributes as a party numbered from 0, and returns the round's total once all have."""
-        return self._request("wait", "reduce", self.parties, party, round, self.how, vector)
+        return self._give("wait", "reduce", party, round, self.how, vector)
 
     @remote
     def contribute(self, party: int, round: int, vector: object) -> Request[None]:
         """Contributes without waiting."""
-        return self._request("change", "contribute", self.parties, party, round, self.how, vector)
+        return self._give("change", "contribute", party, round, self.how, vector)
 
     @remote
     def allgather(self, party: int, round: int, value: object) -> Request[list[Any]]:
         """Gives any value, and returns the values of all the parties in their order, once all have."""
-        return self._request("wait", "allgather", self.parties, party, round, value)
+        return self._give("wait", "allgather", party, round, value)
 
     @remote
     def broadcast(self, party: int, round: int, value: object = None, *, root: int = 0) -> Request[Any]:
         """Returns the root's value once all the parties have come. Only the root's is sent."""
-        return self._request("wait", "broadcast", self.parties, party, round, root, *([value] if party == root else []))
+        return self._give("wait", "broadcast", party, round, root, *([value] if party == root else []))
 
     @remote
     def keep_from(self, round: int) -> Request[None]:

@@ -1,9 +1,13 @@
 package io.muster.client;
 
 import io.muster.client.SharedMap.Merge;
+import io.muster.client.engine.Request;
+import io.muster.client.engine.Request.Kind;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +20,13 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class Allreduce extends SharedObject {
+    private static final String TYPE = "allreduce";
+
     private final int parties;
     private final Merge how;
 
     Allreduce(Caller caller, String name, int parties, Merge how) {
-        super(caller, "allreduce", name);
+        super(caller, TYPE, name);
         this.parties = parties;
         this.how = how;
     }
@@ -31,7 +37,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<long[]> reduceAsync(int party, long round, long[] vector) {
-        return waitFor(long[].class::cast, "reduce", parties, party, round, how.wireName, vector);
+        return give(Kind.WAIT, long[].class::cast, "reduce", party, round, how.wireName, vector);
     }
 
     public double[] reduce(int party, long round, double[] vector) {
@@ -39,7 +45,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<double[]> reduceAsync(int party, long round, double[] vector) {
-        return waitFor(double[].class::cast, "reduce", parties, party, round, how.wireName, vector);
+        return give(Kind.WAIT, double[].class::cast, "reduce", party, round, how.wireName, vector);
     }
 
     /** Takes any number or array that a map can merge. The total of sparse vectors is dense. */
@@ -48,7 +54,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Object> reduceAsync(int party, long round, Object vector) {
-        return waitFor(Decoding::anything, "reduce", parties, party, round, how.wireName, vector);
+        return give(Kind.WAIT, Decoding::anything, "reduce", party, round, how.wireName, vector);
     }
 
     /** Contributes without waiting. */
@@ -57,7 +63,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<Void> contributeAsync(int party, long round, Object vector) {
-        return change(Decoding::nothing, "contribute", parties, party, round, how.wireName, vector);
+        return give(Kind.CHANGE, Decoding::nothing, "contribute", party, round, how.wireName, vector);
     }
 
     /** Gives any value, and returns the values of all the parties in their order, once all have. */
@@ -66,7 +72,7 @@ public final class Allreduce extends SharedObject {
     }
 
     public CompletableFuture<List<Object>> allgatherAsync(int party, long round, @Nullable Object value) {
-        return waitFor(Decoding::list, "allgather", parties, party, round, value);
+        return give(Kind.WAIT, Decoding::list, "allgather", party, round, value);
     }
 
     /** Returns the root's value once all the parties have come. Only the root's is sent. */
@@ -76,8 +82,8 @@ public final class Allreduce extends SharedObject {
 
     public CompletableFuture<Object> broadcastAsync(int party, long round, int root, @Nullable Object value) {
         return party == root
-                ? waitFor(Decoding::anything, "broadcast", parties, party, round, root, value)
-                : waitFor(Decoding::anything, "broadcast", parties, party, round, root);
+                ? give(Kind.WAIT, Decoding::anything, "broadcast", party, round, root, value)
+                : give(Kind.WAIT, Decoding::anything, "broadcast", party, round, root);
     }
 
     /** Keeps the result of every round from this one on, for reruns, and forgets earlier ones. It only rises. */
@@ -114,6 +120,16 @@ public final class Allreduce extends SharedObject {
 
     public CompletableFuture<Long> abortAsync(String reason) {
         return change(Long.class::cast, "abort", reason);
+    }
+
+    /** A contribution that cannot be encoded is refused by the object, or the other parties would wait for it for ever. */
+    private <T> CompletableFuture<T> give(
+            Kind kind, Function<Object, T> convert, String method, int party, long round, @Nullable Object... rest) {
+        @Nullable Object[] arguments = Arrays.copyOf(new Object[] {parties, party, round}, 3 + rest.length);
+        System.arraycopy(rest, 0, arguments, 3, rest.length);
+        Request<T> request = caller.request(kind, convert, TYPE, name(), method, arguments);
+        RuntimeException failure = request.encodingFailure();
+        return failure == null ? caller.submit(request) : change(convert, "fail", party, round, failure.getMessage());
     }
 
     /** A caller that blocks cannot change its arrays meanwhile. */

@@ -192,6 +192,11 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         return super.completeExceptionally(cause);
     }
 
+    /** Until it is submitted: why it cannot be encoded, or null if it can. */
+    public @Nullable RuntimeException encodingFailure() {
+        return failure;
+    }
+
     /** The requests whose operations it sends. */
     List<Request<?>> parts() {
         return List.of(this);

@@ -92,7 +92,8 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                         new RefusedParty(arguments.integer("PARTY"), arguments.integer("ROUND", 0, LAST_ROUND));
                 String reason = arguments.text("REASON");
                 arguments.end();
-                call.complete(CommonResults.of(failWithout(refused, reason, call)));
+                failWithout(refused, reason, call);
+                call.complete(Status.BAD_ARGUMENT.result(reason));
             }
             case "status" -> {
                 arguments.end();
