@@ -43,9 +43,6 @@ record AttemptWrite(
     /** Parsed keys take many times their bytes, so past this much an attempt's writes are staged as they are. */
     private static final long MOST_UNPACKED_BYTES = 4 << 20;
 
-    /** A dense vector grows no more than this. The rest of a sparse one's room is taken when it is applied, if need be. */
-    private static final int MOST_GROWTH_PER_BYTE = 8;
-
     private static final Set<String> METHODS_OF_SETS = Set.of("abort", "delete");
     private static final byte[] TASKS = TaskCalls.TYPE.getBytes(UTF_8);
     private static final byte[] COUNTER = "counter".getBytes(UTF_8);
@@ -84,9 +81,9 @@ record AttemptWrite(
             boolean isSum = partial == null
                     ? call.type().is(COUNTER) && call.method().is(ADD)
                     : partial.isSum() || call.method().is(CONTRIBUTE);
-            int growth = partial == null ? 0 : growthOf(partial, length);
+            int growth = partial == null ? 0 : growthOf(partial);
             unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
-            if (partial != null && (partial.growth() > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
+            if (partial != null && (growth > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
                 partial = null;
             }
             Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
@@ -121,8 +118,8 @@ record AttemptWrite(
                 call.bytes(), offset, call.name().offset() + call.name().length() - offset, ISO_8859_1);
     }
 
-    static int growthOf(Partial partial, long bytes) {
-        return (int) Math.min(partial.growth(), MOST_GROWTH_PER_BYTE * bytes);
+    static int growthOf(Partial partial) {
+        return (int) Math.min(partial.growth(null), Integer.MAX_VALUE);
     }
 
     private static @Nullable Partial partialOf(CallView call) {

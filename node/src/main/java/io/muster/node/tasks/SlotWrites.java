@@ -46,7 +46,7 @@ final class SlotWrites {
 
         /** Returns the bytes gained, or {@link Long#MIN_VALUE} if the two do not go together. */
         private synchronized long absorb(Partial more) {
-            long most = Math.max(MOST_TOTAL_BYTES, more.growth() * 5 / 2); // Two layers, and a sparse third.
+            long most = Math.max(MOST_TOTAL_BYTES, more.growth(null) * 5 / 2); // Two layers, and a sparse third.
             return total != null && weight <= most && total.absorb(more) ? weigh() : Long.MIN_VALUE;
         }
 
@@ -64,8 +64,7 @@ final class SlotWrites {
         }
 
         synchronized void writeTo(ByteWriter out) {
-            int begun = Staging.beginWrite(
-                    out, total != null, total == null ? growth : AttemptWrite.growthOf(total, weight));
+            int begun = Staging.beginWrite(out, total != null, total == null ? growth : AttemptWrite.growthOf(total));
             out.raw(bytes);
             if (total != null) {
                 total.writeTo(out);

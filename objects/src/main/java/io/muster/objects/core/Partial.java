@@ -1,6 +1,7 @@
 package io.muster.objects.core;
 
 import io.muster.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some calls of one object amount to. It points into the bytes that it and those it absorbed were read from, which
@@ -29,8 +30,8 @@ public interface Partial {
         return false;
     }
 
-    /** About what its object gains if it holds none of this yet. A sparse vector counts as a dense one. */
-    default long growth() {
+    /** About what the object gains, or one that holds none of this yet. A sparse vector counts as a dense one. */
+    default long growth(@Nullable LiveObject object) {
         return bytes();
     }
 

@@ -1,6 +1,7 @@
 package io.muster.objects.map;
 
 import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Key;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,10 @@ final class MergeGrowth {
     /** What has yet to be reserved. */
     private long room;
 
-    /** For a node that cannot see the map, and so takes every key to be new. */
-    static long estimate(Key key, int elements) {
-        return HEAP_BYTES_PER_KEY + key.length() + denseBytes(elements);
+    /** A node that cannot see the map takes every key to be new. */
+    static long estimate(@Nullable LiveObject map, Key key, int elements) {
+        boolean isThere = map instanceof Entries entries && entries.get(key) != null;
+        return isThere ? 0 : HEAP_BYTES_PER_KEY + key.length() + denseBytes(elements);
     }
 
     static long denseBytes(int elements) {

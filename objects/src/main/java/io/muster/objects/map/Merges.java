@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.KeyOrder;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.Partial;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
@@ -232,10 +233,10 @@ final class Merges implements Partial {
     }
 
     @Override
-    public long growth() {
+    public long growth(@Nullable LiveObject object) {
         long bytes = 0;
         for (Part part : parts) {
-            bytes += MergeGrowth.estimate(part.key, part.total.layout().length());
+            bytes += MergeGrowth.estimate(object, part.key, part.total.layout().length());
         }
         return bytes;
     }

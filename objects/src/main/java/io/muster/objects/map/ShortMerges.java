@@ -3,6 +3,7 @@ package io.muster.objects.map;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.KeyOrder;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.Partial;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
@@ -212,10 +213,10 @@ final class ShortMerges implements Partial {
     }
 
     @Override
-    public long growth() {
+    public long growth(@Nullable LiveObject object) {
         long bytes = 0;
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
-            bytes += MergeGrowth.estimate(given.key(), given.value.length());
+            bytes += MergeGrowth.estimate(object, given.key(), given.value.length());
         }
         return bytes;
     }

@@ -62,6 +62,11 @@ public final class Staging {
     private static final byte[] OVER_QUOTA =
             Status.FULL.result("the namespace is over its quota, so it may not add data");
 
+    /** Reserving so much in vain costs less than looking for a write's keys. */
+    private static final int MODEST_ROOM_BYTES = 64 << 10;
+
+    private static final int GROWTH_PER_DENSE_BYTE = 8;
+
     private final TypeTable types;
     private final GroupNamespaces namespaces;
     private final ObjectHost host;
@@ -81,7 +86,7 @@ public final class Staging {
      * Begins one of the writes that follow the arguments of {@code stage}. Its operation fills the section that this returns.
      *
      * @param total whether its arguments are what a {@link Partial} wrote
-     * @param growth what it may add to its object, if that is more than its size
+     * @param growth what it may add to an object that lacks its keys, if that is more than its size
      */
     public static int beginWrite(ByteWriter out, boolean total, int growth) {
         return out.bool(total).varint(growth).beginSection();
@@ -118,7 +123,7 @@ public final class Staging {
                     staged = new StagedWrites();
                     staged.batch = batch;
                     staged.turn = turn;
-                    others = read(staged, call.method().is(SHARE_BYTES), arguments, in);
+                    others = read(space, staged, call.method().is(SHARE_BYTES), arguments, in);
                     reserve(space, call, staged, full);
                     add(space, key, new StoredObject(name, staged));
                 }
@@ -145,7 +150,7 @@ public final class Staging {
     }
 
     /** Returns OTHERS. */
-    private static long[] read(StagedWrites staged, boolean shared, Arguments arguments, ByteReader in) {
+    private long[] read(NamespaceState space, StagedWrites staged, boolean shared, Arguments arguments, ByteReader in) {
         staged.set = arguments.bytes("SET");
         staged.worker = arguments.integer("WORKER");
         long[] others = shared ? arguments.longs("OTHERS") : new long[0];
@@ -154,9 +159,30 @@ public final class Staging {
         }
         staged.batches = 1 + others.length / 2;
         while (in.hasMore()) {
-            staged.add(Write.read(in));
+            staged.add(withRoomFor(space, Write.read(in)));
         }
         return others;
+    }
+
+    /** A few bytes of sparse vectors need megabytes, but only for the keys that their map lacks, which their node could not see. */
+    private Write withRoomFor(NamespaceState space, Write write) {
+        long modest = MODEST_ROOM_BYTES + (long) GROWTH_PER_DENSE_BYTE * write.call().length;
+        if (write.room() <= modest) {
+            return write;
+        }
+        CallView call = write.view();
+        StoredObject object = space.objectOf(call, Slots.keyOf(call));
+        Partial partial = object == null ? null : partialOf(call, write.total());
+        return object == null || partial == null
+                ? write
+                : new Write(write.total(), Math.min(write.room(), modest + partial.growth(object.live)), write.call());
+    }
+
+    private @Nullable Partial partialOf(CallView call, boolean isTotal) {
+        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
+        return isTotal
+                ? combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength())
+                : combiner.of(call);
     }
 
     /** Only those whose writes are in the piece hear of it. Any others send theirs again, and get pieces of their own. */
@@ -250,8 +276,7 @@ public final class Staging {
     }
 
     private ByteReader collapsed(CallView call) {
-        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
-        Partial total = combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        Partial total = Objects.requireNonNull(partialOf(call, true));
         total.collapse();
         ByteWriter out = new ByteWriter();
         total.writeTo(out);

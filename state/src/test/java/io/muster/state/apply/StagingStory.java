@@ -19,10 +19,14 @@ public abstract class StagingStory {
     }
 
     protected Object stage(CallView... writes) {
+        return stageWithGrowth(0, writes);
+    }
+
+    protected Object stageWithGrowth(int growth, CallView... writes) {
         CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, BATCH, 0, new byte[] {'t'}, 1);
         ByteWriter out = new ByteWriter().raw(head.bytes());
         for (CallView write : writes) {
-            int begun = Staging.beginWrite(out, false, 0);
+            int begun = Staging.beginWrite(out, false, growth);
             out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset());
             out.endSection(begun);
         }

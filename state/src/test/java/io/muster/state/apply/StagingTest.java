@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
@@ -68,6 +69,19 @@ class StagingTest extends StagingStory {
         replica.full = true;
         assertThat(apply(ticket)).isNull();
         assertThat((byte[]) replica.call(write("value", "get"))).hasSize(100_000);
+    }
+
+    @Test
+    void aSparseMergeTakesTheRoomOfItsVectorOnlyForANewKey() {
+        SparseLongs one = new SparseLongs(1_000_000, new int[] {7}, new long[] {1});
+        apply(stage(write("map", "merge", "old", one)));
+        replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
+
+        assertThat(stageWithGrowth(8_000_000, write("map", "merge", "new", one)))
+                .isEqualTo(Status.FULL);
+        assertThat(apply(stageWithGrowth(8_000_000, write("map", "merge", "old", one))))
+                .isNull();
+        assertThat(((long[]) replica.call(write("map", "get", "old")))[7]).isEqualTo(2);
     }
 
     @Test
