@@ -14,6 +14,10 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -79,8 +83,27 @@ final class Implementation {
         }
     }
 
+    /** The components of records are stored by name too, and are listed as in {@code point.x}. */
     List<String> fieldNames() {
-        return List.copyOf(fields.keySet());
+        List<String> names = new ArrayList<>();
+        fields.forEach((name, stored) -> {
+            names.add(name);
+            addComponents(name, stored.field().getGenericType(), names);
+        });
+        return names;
+    }
+
+    private static void addComponents(String path, Type type, List<String> names) {
+        if (type instanceof ParameterizedType container) {
+            Type[] parameters = container.getActualTypeArguments();
+            addComponents(path, parameters[parameters.length - 1], names);
+        } else if (type instanceof Class<?> record && record.isRecord()) {
+            for (RecordComponent component : record.getRecordComponents()) {
+                String name = path + "." + component.getName();
+                names.add(name);
+                addComponents(name, component.getGenericType(), names);
+            }
+        }
     }
 
     static byte[] failure(String method, String what) {

@@ -137,6 +137,20 @@ class UserTypesIT {
     }
 
     @Test
+    void aVersionThatWouldLoseARecordsComponentIsRefused() throws Exception {
+        String source = """
+                @SharedType("route") public interface Route { long stops(); }
+                record Stop(long %s) {}
+                class Line implements Route { java.util.List<Stop> all; public long stops() { return 0; } }
+                """;
+        shell.run("deploy", UserJars.build(folder, "Route", source.formatted("minute")))
+                .succeeds();
+
+        shell.run("deploy", UserJars.build(folder, "Route", source.formatted("second")))
+                .fails(1, "would lose its fields [all.minute]");
+    }
+
+    @Test
     void aTypeThatIsNotDeterministicIsFencedOffAndHarmsNothing() throws Exception {
         shell.run("deploy", UserJars.ledger(folder, "dice", "return total = new Object().hashCode();"))
                 .succeeds();
