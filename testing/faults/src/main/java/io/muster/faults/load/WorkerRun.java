@@ -6,6 +6,7 @@ import io.muster.faults.record.RecordingCaller;
 import io.muster.protocol.Status;
 import io.muster.simulation.check.Exchange;
 import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Shape;
@@ -68,8 +69,8 @@ public final class WorkerRun implements TrainingWorker.Host {
                 LockSupport.parkNanos(THINKING_NANOS);
             }
             job.completionOf(number).complete(null);
-        } catch (RuntimeException e) {
-            if (!killed) {
+        } catch (RuntimeException | Violation e) {
+            if (!killed || e instanceof Violation) {
                 job.completionOf(number).completeExceptionally(e);
             }
         }
