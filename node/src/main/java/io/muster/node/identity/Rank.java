@@ -13,14 +13,18 @@ import java.util.Comparator;
  * @param isRecognised whether any peer has accepted it
  */
 record Rank(long firstEpoch, int supporters, boolean isEstablished, boolean isRecognised, Epoch epoch) {
-    private static final Comparator<Rank> ORDER = Comparator.comparingLong(Rank::firstEpoch)
-            .thenComparingInt(Rank::supporters)
+    private static final Comparator<Rank> ORDER = Comparator.comparingInt(Rank::supporters)
             .thenComparing(Rank::isEstablished)
             .thenComparing(Rank::isRecognised)
             .thenComparing(Rank::epoch, Epoch.ORDER);
 
     boolean isAbove(Rank other) {
-        return ORDER.compare(this, other) > 0;
+        return supersedes(other) || (!other.supersedes(this) && ORDER.compare(this, other) > 0);
+    }
+
+    /** A later start-over is not enough: the peers of a process that has run past it refuse that one for good. */
+    private boolean supersedes(Rank other) {
+        return firstEpoch > other.epoch.number();
     }
 
     ByteWriter write(ByteWriter out) {
