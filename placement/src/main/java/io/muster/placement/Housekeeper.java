@@ -16,6 +16,7 @@ import io.muster.placement.plan.Planner;
 import io.muster.placement.plan.Suspicions;
 import io.muster.protocol.MalformedException;
 import io.muster.state.core.Slots;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,7 @@ public final class Housekeeper {
     private static final long REDIRECT_MILLIS = 5000;
 
     private final LocalNode node;
+    private final Map<Integer, RepeatedCall> announcing = new HashMap<>();
     private final HousekeepingSettings settings;
     private final Member self;
     private final Gossip gossip;
@@ -167,7 +169,12 @@ public final class Housekeeper {
         }
     }
 
+    /** One at a time for each node, or they could crowd out the directory's own calls while that is slow. */
     private void announce(Member details) {
-        new RepeatedCall(node, SystemTypes.CLUSTER).write(Directory.ANNOUNCE, List.of(details.encode()), _ -> {});
+        announcing.values().removeIf(RepeatedCall::isFree);
+        RepeatedCall call = new RepeatedCall(node, SystemTypes.CLUSTER);
+        if (announcing.putIfAbsent(details.id(), call) == null) {
+            call.write(Directory.ANNOUNCE, List.of(details.encode()), _ -> {});
+        }
     }
 }

@@ -27,6 +27,7 @@ public final class FakeNode implements LocalNode {
     ClusterMap map;
     Housekeeper housekeeper;
     public boolean up;
+    int callsUnderWay;
     int side;
     long messagesSent;
 
@@ -92,9 +93,11 @@ public final class FakeNode implements LocalNode {
             String type, String name, String method, List<?> arguments, boolean logged, Consumer<byte[]> result) {
         Housekeeper caller = housekeeper;
         boolean[] answered = {false};
+        callsUnderWay++;
         Consumer<byte[]> once = answer -> {
             if (!answered[0] && up && housekeeper == caller) {
                 answered[0] = true;
+                callsUnderWay--;
                 result.accept(answer);
             }
         };

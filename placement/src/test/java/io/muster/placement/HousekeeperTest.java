@@ -67,6 +67,21 @@ class HousekeeperTest {
     }
 
     @Test
+    void announcementsOfAMoveDoNotPileUpWhileTheDirectoryIsSilent() {
+        FakeCluster cluster = new FakeCluster(6, 0, 1);
+        cluster.run(2_000);
+        cluster.directory().voters.forEach(voter -> cluster.nodes.get(voter).up = false);
+        List<FakeNode> running =
+                cluster.nodes.values().stream().filter(node -> node.up).toList();
+        FakeNode moved = running.getFirst();
+        moved.self = Member.of(moved.id(), "elsewhere:7400", "", "", "", "elsewhere");
+        moved.start();
+
+        cluster.run(10_000);
+        assertThat(running).allMatch(node -> node.callsUnderWay <= 1).anyMatch(node -> node.callsUnderWay == 1);
+    }
+
+    @Test
     void aNodeOfThreeIsKeptUntilThereIsRoomToReplaceIt() {
         FakeCluster cluster = new FakeCluster(3, 0, 1);
         cluster.run(1_000);
