@@ -296,7 +296,7 @@ public final class Node {
 
     /** The operator says that this node is the whole cluster for good, so that no snapshot of its disk can be from before it grew. */
     public void stayAlone() {
-        groups.trust.stayAlone();
+        groups.trust.stayAlone(true);
     }
 
     /** How many messages could not be true of this node's history. */

@@ -35,11 +35,24 @@ final class NodeMethods {
                     role.isOperator() ? export(call) : Status.DENIED.result("only an operator may take a backup");
                 case "trust-disk" ->
                     role.isOperator() ? trustDisk(call) : Status.DENIED.result("only an operator may vouch for a disk");
+                case "may-join" ->
+                    groups.trust.staysAlone()
+                            ? Status.FAILED.result(
+                                    "its node runs with --stays-alone. To grow, start that node without the"
+                                            + " flag, and delete all snapshots of its disk")
+                            : Values.result(null);
+                case "let-join" ->
+                    role.isOperator() ? letJoin() : Status.DENIED.result("only an operator may let nodes join");
                 default -> Status.NO_SUCH_METHOD.result("a node has no method " + call.method());
             };
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result(String.valueOf(e.getMessage()));
         }
+    }
+
+    private byte[] letJoin() {
+        groups.trust.stayAlone(false);
+        return Values.result(null);
     }
 
     private byte[] trustDisk(CallView call) {

@@ -87,7 +87,9 @@ final class Joiner {
                     + ", not " + settings.clusterId());
         }
         Member before = map.memberAt(address);
-        if (before != null && !address.equals(settings.listen().toString())) {
+        if (before == null) {
+            member.read(Operation.NODE_TYPE, "self", "may-join");
+        } else if (!address.equals(settings.listen().toString())) {
             awaitBeingReached();
         }
         Object[] arguments =

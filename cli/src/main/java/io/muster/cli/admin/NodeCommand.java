@@ -80,8 +80,7 @@ public final class NodeCommand implements Runnable {
             paramLabel = "true|false",
             arity = "0..1",
             fallbackValue = "true",
-            description =
-                    "You state that no other node will ever join this one. It then needs no `trust-disk` after a reboot.")
+            description = "Lets no other node join this one, which then needs no `trust-disk` after a reboot.")
     private boolean staysAlone;
 
     @Option(names = "--zone", paramLabel = "ZONE", description = "A group's replicas are spread over zones.")

@@ -74,13 +74,13 @@ public final class StatusCommand implements Callable<Integer> {
         Survey survey = options.survey();
         // The view that ended the wait is the one to show: under load, the next may find a replica behind.
         ClusterView found = wait == null
-                ? survey.take()
+                ? survey.takeOfAnyCluster()
                 : Polling.find(
                                 wait,
                                 POLL,
                                 () -> survey.tryTake()
                                         .filter(view -> view.health().isHealthy()))
-                        .orElseGet(survey::take);
+                        .orElseGet(survey::takeOfAnyCluster);
         Report report = report(found, survey.strangersTo(found.map()));
         survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
         System.out.println(json ? Json.line(report) : text(report));

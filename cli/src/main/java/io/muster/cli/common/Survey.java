@@ -33,6 +33,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,8 +62,20 @@ public final class Survey {
         this.timeout = timeout;
     }
 
-    /** Throws {@link CommandFailure} if none of the given nodes answers. */
+    /** Throws {@link CommandFailure} if none of the given nodes answers, or they are not all of one cluster. */
     public ClusterView take() {
+        ClusterView view = takeOfAnyCluster();
+        List<String> given = seeds.stream().flatMap(this::addressesBehind).toList();
+        List<String> strangers = strangersTo(view.map(), given::contains);
+        if (!strangers.isEmpty()) {
+            throw CommandFailure.refused("the addresses lead to two clusters: one is "
+                    + view.map().clusterId() + ", and " + strangers.getFirst());
+        }
+        return view;
+    }
+
+    /** Of the cluster that answers first. Throws {@link CommandFailure} if none does. */
+    public ClusterView takeOfAnyCluster() {
         return tryTake()
                 .orElseThrow(() -> CommandFailure.noAnswer(seeds.stream()
                         .map(seed -> seed + " (" + failures.get(seed) + ")")
@@ -100,6 +113,10 @@ public final class Survey {
 
     /** A line for each address, given or in the map, at which a node of another cluster answers. */
     public List<String> strangersTo(ClusterMap map) {
+        return strangersTo(map, _ -> true);
+    }
+
+    private List<String> strangersTo(ClusterMap map, Predicate<String> matters) {
         Set<String> members = map.members().stream().map(Member::address).collect(Collectors.toSet());
         inParallel(
                 seeds,
@@ -109,7 +126,8 @@ public final class Survey {
                                 .toList(),
                         address -> read(address, Operation.NODE_TYPE, "status", timeout)));
         return clustersByAddress.entrySet().stream()
-                .filter(found -> !found.getValue().equals(map.clusterId()))
+                .filter(found ->
+                        matters.test(found.getKey()) && !found.getValue().equals(map.clusterId()))
                 .map(found -> found.getKey() + " belongs to another cluster, " + found.getValue())
                 .toList();
     }
@@ -197,6 +215,9 @@ public final class Survey {
         } catch (MusterException e) {
             if (BlankNodes.caused(e)) {
                 blankAddresses.add(address);
+            }
+            if (e.status() == Status.NO_NAMESPACE) {
+                denial = e; // The name lists two clusters.
             }
             if (e.status() == Status.DENIED || e.status() == Status.MALFORMED) {
                 denial = e;

@@ -10,6 +10,7 @@ import io.muster.cli.common.Survey;
 import io.muster.client.Credentials;
 import io.muster.client.Muster;
 import io.muster.placement.map.ClusterHealth;
+import io.muster.protocol.Operation;
 import io.muster.server.Founding;
 import io.muster.server.NodeLocation;
 import io.muster.server.net.Address;
@@ -155,6 +156,12 @@ public final class LocalCluster implements AutoCloseable {
                 throw CommandFailure.refused("the cluster is down: start it before adding nodes");
             }
             save(grown.layout);
+            if (before.nodes() == 1) {
+                try (Muster first =
+                        client().addresses(node(0).address()).pinned().build()) {
+                    first.call(Operation.NODE_TYPE, "self", "let-join"); // It was started with --stays-alone.
+                }
+            }
         }
         start(added);
         await(

@@ -79,8 +79,12 @@ public final class ReplicaTrust implements LocalReplicas {
     }
 
     /** The operator says that no other node has joined this one, or will. */
-    public void stayAlone() {
-        staysAlone = true;
+    public void stayAlone(boolean stated) {
+        staysAlone = stated;
+    }
+
+    public boolean staysAlone() {
+        return staysAlone;
     }
 
     boolean isCopy() {

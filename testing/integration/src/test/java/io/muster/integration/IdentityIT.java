@@ -182,10 +182,14 @@ class IdentityIT extends LocalClusterFixture {
             node(address, data, "--stays-alone");
             assertThat(muster.counter("trees").incrementAndGet()).isEqualTo(3);
         }
+        Shell.Result joiner = node(spareAddress(), scratch.resolve("joiner"), "--join", address)
+                .finish();
+        assertThat(joiner.status()).isEqualTo(2);
+        assertThat(joiner.err()).contains("--stays-alone");
     }
 
     @Test
-    void statusIsNotHealthyIfTheGivenNodesAreOfTwoClusters() throws Exception {
+    void statusIsNotHealthyAndOtherCommandsRefuseIfTheGivenNodesAreOfTwoClusters() throws Exception {
         List<String> addresses =
                 Stream.generate(IdentityIT::spareAddress).limit(2).toList();
         for (String address : addresses) {
@@ -203,6 +207,12 @@ class IdentityIT extends LocalClusterFixture {
         Shell.Result both = new Shell(scratch).run("status --wait 1s --cluster", String.join(",", addresses));
         assertThat(both.status()).isEqualTo(1);
         assertThat(both.out()).contains("not healthy", "belongs to another cluster, forest:");
+        for (String command :
+                List.of("safe-to-stop 0", "drain 0", "trust-disk 0", "where trees", "call counter trees get")) {
+            new Shell(scratch)
+                    .run(command, "--cluster", String.join(",", addresses))
+                    .fails(1, "two clusters");
+        }
     }
 
     private static boolean hasSaid(Shell.Started node, String words) {

@@ -121,6 +121,13 @@ class LocalClusterIT extends LocalClusterFixture {
     }
 
     @Test
+    void aClusterOfOneCanGrow() throws Exception {
+        start(1);
+        shell.run("local add --nodes 1 --dir", folder).succeeds();
+        assertThat(shell.run("status --json --wait 120s").json().get("nodes")).hasSize(2);
+    }
+
+    @Test
     void aClusterGrowsAndADrainedNodeExitsForGood() throws Exception {
         NodeProcess leaving = start(3).node(0);
         shell.run("local add --nodes 1 --dir", folder).succeeds();
