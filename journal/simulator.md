@@ -106,11 +106,27 @@ refill before giving the nodes room for it, and its history lacked the put with 
 
 ## The campaign from seed 50,000,000, on 052a23cc
 
-Of 100,008 seeds, 99,868 finished, and none gave a wrong answer. One range slowed to a crawl near 50013750 with its heap apparently full. Six seeds made no
-progress after the faults stopped, and all six replay. None is fixed.
+Of 100,008 seeds, 99,868 finished, and none gave a wrong answer. One filled its heap, and six made no progress after the faults stopped. Fixes were
+tried alone on that commit, so that each seed kept its story.
 
-| Seeds | What the trace shows |
+| Seeds | What happened, and the fix |
 |---|---|
-| 50010885, 50061496, 50067417 | Two of a group's three replicas are recovering, so it refuses to serve. We have not shown why the simulated operator does not get it out. |
+| 50013356 | The search for a linearization filled the heap: a `delete` overlapped 16 changes that were answered far out of order. Remembering only a hash of each array saved the memory, but had not ended after three minutes. The search now soon tries the order of sending too. |
+| 50010885, 50067417 | A blank node that had been refilled in one group no longer counted as absent, so `trust-disk` did not excuse it in the others. It now does. |
+| 50061496 | Not a fault of the cluster. Two processes of one node had both started over, a bystander refused the survivor late, and by then another disk was old. The simulator now counts that as two harmed disks, and requires a salvage. |
 | 50026364, 50031371 | Fixed. We suspected starvation, wrongly. A merge of 196 KB had run, but its copies were combined, and a combined call was never looked up. Each copy took 4 s to log, its relay handed the chain back after 2 s, and so the next copy came. `RetryLookup` now answers such totals from their records. |
-| 50042523 | A crowd's parties stay parked on a healthy cluster. The cause is unknown. |
+| 50042523 | Waits that were handed back kept coming round, so a new call's stamp was always stale by its turn, and a barrier's last parties never arrived. Such waits now stay in the relay until the new call is in. |
+
+## The campaigns from seed 61,000,000
+
+These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured harmed disks, copies, joins and drains.
+
+| Seeds | What happened, and the fix |
+|---|---|
+| 61105337 | **Committed entries were lost**: [half of four voters](identity.md#half-of-the-voters) refilled the other half. |
+| 61117552 | A stray process had the later start-over, so it outranked the accepted one and ran for ever, though every peer refused it. A start-over now outranks only a process that has not run past it. |
+| 61211897 | While the directory was slow, a moved node and its neighbours announced the move at every pulse. Those calls filled the relays, and the directory's first map never got through. Each node now makes one at a time for a peer. |
+| 61000446, and one in 250 | The allreduce's model lacked what it does when short of room: it forgets old totals, and a call whose reply was lost may have failed its round. Both are allowed only once some group's room has run short. |
+| 61010710, 7700005 | The simulator's: a founder with no identity ignored its `--join`, which the server does not. |
+| 61058693 | A folder was rolled back, and only a node with no replicas had met its later self. Its partners accepted it, and the refusal came after a reboot, when a second disk was old. The cluster rightly refused calls. The simulator now counts such a folder as harmed until it has started over, unless its node was removed (61213884). |
+| 70004797 | The simulator's: it judged who held a stuck group by a replica that had missed the group's move. It now asks the map too. |

@@ -1,5 +1,6 @@
 package io.muster.simulation.check;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
@@ -13,6 +14,7 @@ import io.muster.simulation.model.ModelResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -38,8 +40,19 @@ final class Linearizability {
     /** A search that gets this far fails, so that an undecided history is never taken for a good one. */
     private static final int MAX_POSITIONS = 2_000_000;
 
-    /** How many calls of unknown outcome may be placed in a row, in each attempt. Few are almost always enough. */
-    private static final int[] DETOUR_LIMITS = {2, 4, Integer.MAX_VALUE};
+    /**
+     * One way to search. Calls mostly take effect in the order of their answers, and otherwise of their sending.
+     *
+     * @param detourLimit how many calls of unknown outcome may be placed in a row; few are almost always enough
+     */
+    private record Strategy(boolean bySending, int detourLimit, int maxPositions) {}
+
+    private static final List<Strategy> STRATEGIES = List.of(
+            new Strategy(false, 2, MAX_POSITIONS / 100),
+            new Strategy(true, 2, MAX_POSITIONS / 100),
+            new Strategy(false, 2, MAX_POSITIONS),
+            new Strategy(false, 4, MAX_POSITIONS),
+            new Strategy(false, Integer.MAX_VALUE, MAX_POSITIONS));
 
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
     private final List<Exchange> calls;
@@ -102,8 +115,8 @@ final class Linearizability {
 
     private void decide(Position start) {
         Position furthest = start;
-        for (int limit : DETOUR_LIMITS) {
-            Search search = new Search(start, limit);
+        for (Strategy strategy : STRATEGIES) {
+            Search search = new Search(start, strategy);
             if (search.findsOrder()) {
                 return;
             }
@@ -116,21 +129,27 @@ final class Linearizability {
     }
 
     private final class Search {
-        final int detourLimit;
+        final Strategy strategy;
+        final List<int[]> movesByFirstOpen;
         final Visited visited = new Visited();
         final Deque<Fork> path = new ArrayDeque<>();
         Position furthest;
         boolean isExhaustive = true;
         int positions;
 
-        Search(Position start, int detourLimit) {
-            this.detourLimit = detourLimit;
+        Search(Position start, Strategy strategy) {
+            this.strategy = strategy;
+            movesByFirstOpen = strategy.bySending
+                    ? overlapping.stream()
+                            .map(Linearizability.this::inOrderOfSending)
+                            .toList()
+                    : overlapping;
             furthest = start;
             path.add(new Fork(start));
         }
 
         boolean findsOrder() {
-            while (!path.isEmpty() && positions < MAX_POSITIONS) {
+            while (!path.isEmpty() && positions < strategy.maxPositions) {
                 Fork fork = path.getLast();
                 if (fork.position.firstOpen() >= overlapping.size()) {
                     return true;
@@ -149,7 +168,7 @@ final class Linearizability {
         }
 
         private void tryNextMove(Fork fork) {
-            int[] moves = overlapping.get(fork.position.firstOpen());
+            int[] moves = movesByFirstOpen.get(fork.position.firstOpen());
             if (fork.tried == moves.length) {
                 fork.detours.remove();
                 fork.tried = 0;
@@ -162,7 +181,7 @@ final class Linearizability {
                 return;
             }
             if (calls.get(call).isUnknown() && answered(next).equals(answered(detour.end))) {
-                if (detour.steps.size() == detourLimit) {
+                if (detour.steps.size() == strategy.detourLimit) {
                     isExhaustive = false;
                 } else if (fork.detourEnds.add(next)) {
                     positions++;
@@ -178,6 +197,19 @@ final class Linearizability {
                 path.addLast(new Fork(next));
             }
         }
+    }
+
+    /** Reads stay first, and calls of unknown outcome last. */
+    private int[] inOrderOfSending(int[] moves) {
+        Comparator<Exchange> order = comparing(
+                        (Exchange call) -> !call.request().isRead())
+                .thenComparing(Exchange::isUnknown)
+                .thenComparingLong(Exchange::sent);
+        return IntStream.of(moves)
+                .boxed()
+                .sorted(comparing(calls::get, order))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     /** A position on the current path, with the detours from it, the shortest first, and the next move to try. */

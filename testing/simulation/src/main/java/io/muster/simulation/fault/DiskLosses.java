@@ -30,8 +30,8 @@ final class DiskLosses {
     private final Map<Integer, List<MemoryDisk.Copy>> backups = new HashMap<>();
     private final Map<RunningNode, Long> writtenAtRecovery = new HashMap<>();
 
-    /** For each node that has been harmed, where it had last started over by then. */
-    private final Map<Integer, Long> firstEpochAtHarm = new HashMap<>();
+    /** For each node that has been rolled back, where it had last started over by then. */
+    private final Map<Integer, Long> firstEpochAtRollBack = new HashMap<>();
 
     private final boolean foundedWithThree;
     private List<Integer> harmed = List.of();
@@ -69,7 +69,6 @@ final class DiskLosses {
             harmed = wanted.stream().map(Machine::id).toList();
             watchRecovery();
         }
-        harmed.forEach(node -> firstEpochAtHarm.put(node, firstEpochOf(node)));
         return granted;
     }
 
@@ -99,6 +98,7 @@ final class DiskLosses {
     void rollBack(Machine machine) {
         List<MemoryDisk.Copy> copies = backups.get(machine.id());
         if (copies != null) {
+            firstEpochAtRollBack.put(machine.id(), firstEpochOf(machine.id()));
             MemoryDisk.Copy copy = dice.chance(0.5) ? copies.getLast() : dice.pick(copies);
             if (dice.chance(0.5)) {
                 machine.drive().disk().restore(copy);
@@ -149,7 +149,7 @@ final class DiskLosses {
     private void noticeStartOver() {
         for (Machine machine : cluster.members()) {
             if (!harmed.contains(machine.id())
-                    && (cluster.machinesOf(machine.id()).size() > 1 || isUnrefilledSinceHarm(machine.id()))
+                    && (cluster.machinesOf(machine.id()).size() > 1 || isUnrefilledSinceRollBack(machine.id()))
                     && machine.replicas().stream()
                             .anyMatch(replica ->
                                     replica.lost() && replica.voters().contains(machine.id()))) {
@@ -162,8 +162,9 @@ final class DiskLosses {
         }
     }
 
-    private boolean isUnrefilledSinceHarm(int node) {
-        return firstEpochAtHarm.getOrDefault(node, -1L) == firstEpochOf(node);
+    private boolean isUnrefilledSinceRollBack(int node) {
+        return !cluster.newestMap().hasRemoved(node)
+                && firstEpochAtRollBack.getOrDefault(node, -1L) == firstEpochOf(node);
     }
 
     private long firstEpochOf(int node) {

@@ -42,6 +42,7 @@ public final class StatusAdvice {
                                         .allMatch(node -> harmed.contains(node) || isOutvoted(node, group, harmed))
                                 && harmed.stream()
                                         .allMatch(node -> group.waitingFor().contains(node)
+                                                || isPlannedFor(group, node)
                                                 || health.votersOf(group.group())
                                                         .contains(node)));
     }
@@ -64,6 +65,11 @@ public final class StatusAdvice {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A replica that was cut off during a move still lists the voters from before it. */
+    private boolean isPlannedFor(StuckGroup group, int node) {
+        return cluster.newestMap().groupOwning(group.group()).target().contains(node);
     }
 
     /** If a fourth voter's promotion was not committed, the two disks were a majority, and vouching for it cannot help. */

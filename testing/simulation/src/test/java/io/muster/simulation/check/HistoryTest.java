@@ -64,6 +64,17 @@ class HistoryTest {
     }
 
     @Test
+    void manyCallsThatWereAnsweredInTheOppositeOrderAreExplained() {
+        List<Exchange> early = IntStream.range(0, 24)
+                .mapToObj(i -> send(ModelRequest.of("map", "stats", "merge", "sum", 1L << i)))
+                .toList();
+        answer(send(ModelRequest.of("map", "stats", "delete")), true);
+        early.reversed().forEach(merge -> answer(merge, null));
+        call(ModelRequest.of("map", "stats", "size"), 0);
+        assertThatCode(history::check).doesNotThrowAnyException();
+    }
+
+    @Test
     void anUnknownCallCannotStandInForAnEqualOneBeforeItIsSent() {
         send(ADD);
         Exchange read = send(GET);
