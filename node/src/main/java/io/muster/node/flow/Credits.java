@@ -63,10 +63,7 @@ public final class Credits {
 
     /** Passes those who are in line. */
     public boolean tryTake(long bytes, Fill fill) {
-        return tryTakeUpTo(ceiling(fill), bytes);
-    }
-
-    public boolean tryTakeUpTo(long ceiling, long bytes) {
+        long ceiling = ceiling(fill);
         return TAKEN.getAndUpdate(this, before -> before + bytes <= ceiling ? before + bytes : before) + bytes
                 <= ceiling;
     }

@@ -74,6 +74,17 @@ class RelayOverloadTest {
     }
 
     @Test
+    void aBulkCallWhoseClientLeftBeforeItsTurnHoldsNothingAfterwards() {
+        home = new ScriptedHome(8 << 20);
+        List<Client> senders = clients(3);
+        senders.forEach(sender -> sender.call("barrier", "await", 500_000));
+        senders.forEach(sender -> sender.session.closed());
+        run(200);
+        assertThat(home.relay.hasPending()).isFalse();
+        assertThat(home.relay.budget.bulk.hasRoomFor(8 << 20, Fill.ALL)).isTrue();
+    }
+
+    @Test
     void lessBulkIsLetInWhileSmallCallsAreBeingMade() {
         home = new ScriptedHome(64 << 20);
         new Client().call("counter", "add", 0);

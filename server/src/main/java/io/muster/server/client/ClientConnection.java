@@ -168,9 +168,11 @@ final class ClientConnection extends FrameReader implements Connection {
 
     @Override
     public boolean hasRoomFor(int bytes) {
+        // Slow readers cannot take the last of the room from a client that keeps up.
+        Fill fill = backlogBytes == 0 && bytes <= ORDINARY_FRAME_BYTES ? Fill.NEARLY_ALL : Fill.MOST;
         return channel().isActive()
                 && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
-                && memory.unsent.hasRoomFor(bytes, Fill.MOST);
+                && memory.unsent.hasRoomFor(bytes, fill);
     }
 
     @Override

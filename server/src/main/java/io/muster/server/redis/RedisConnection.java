@@ -30,6 +30,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final int FLUSH_BYTES = 16 << 10;
 
     private static final long FLUSH_MILLIS = 5;
+    /** Words up to this size do not wait behind larger ones. */
+    private static final int ORDINARY_WORD_BYTES = 1 << 20;
+
     private static final int UNCOUNTED_BYTES = 16 << 10;
     private static final int READ_BYTES = 16 << 10;
     private static final int FIRST_READS_BYTES = 2 * READ_BYTES;
@@ -55,6 +58,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private boolean awaitsMemory;
     private @Nullable Future<?> nextCheck;
     private long reservedBytes;
+    private long reservedReplyBytes;
     private long transferredBytes;
 
     RedisConnection(RedisPort port, Channel channel, CommandDecoder decoder, RelayHost relay) {
@@ -109,8 +113,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         conversation.close();
-        port.memory().giveBack(reservedBytes);
-        reservedBytes = 0;
+        port.memory().giveBack(reservedBytes + reservedReplyBytes);
+        port.commands().giveBack(reservedBytes);
+        reservedBytes = reservedReplyBytes = 0;
         if (nextCheck != null) {
             nextCheck.cancel(false);
         }
@@ -131,7 +136,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (ending) {
             return;
         }
-        while (unsentBytes() < MAX_UNSENT_BYTES && conversation.step()) {
+        while (hasRoomForReplies() && conversation.step()) {
             if (replies.size() >= FLUSH_BYTES) {
                 flush();
             }
@@ -151,6 +156,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         watch();
     }
 
+    /** While memory is scarce, a client must read its replies before it gets more. */
+    private boolean hasRoomForReplies() {
+        long unsent = unsentBytes();
+        return unsent == 0 || (unsent < MAX_UNSENT_BYTES && !port.memory().isAbove(Fill.HALF));
+    }
+
     /** Commands behind a wait stay in the socket, or they could fill the memory that the other parties need. */
     private boolean wantsInput() {
         return conversation.mayBeWaiting()
@@ -164,13 +175,24 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
      */
     private boolean reserveAwaitedWord() {
         long more = reservedBytes > FIRST_READS_BYTES ? 0 : countedBytes(decoder.awaitedBytes()) - reservedBytes;
-        if (more > 0 && !port.memory().tryTakeUpTo(port.admittedBytes(), more)) {
+        if (more > 0 && !tryAdmit(more)) {
             awaitMemory();
             return false;
         }
         reservedBytes += Math.max(0, more);
         reads.maxMessagesPerRead(Math.clamp(decoder.awaitedBytes() / READ_BYTES, 1, MOST_READS_AT_ONCE));
         return true;
+    }
+
+    private boolean tryAdmit(long bytes) {
+        if (!port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
+            return false;
+        }
+        boolean admitted = port.memory().tryTake(bytes, Fill.ALL);
+        if (!admitted) {
+            port.commands().giveBack(bytes);
+        }
+        return admitted;
     }
 
     private void awaitMemory() {
@@ -224,18 +246,22 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     /** Covers what is held now, and keeps what has been reserved for the rest of a word. */
     private boolean reserve() {
         long wanted = Math.clamp(reservedBytes, countedBytes(0), countedBytes(decoder.awaitedBytes()));
-        if (wanted > reservedBytes && !port.memory().tryTake(wanted - reservedBytes, Fill.ALL)) {
+        long unsent = unsentBytes();
+        long more = wanted - reservedBytes + unsent - reservedReplyBytes;
+        // Slow readers cannot take the last of the memory from clients that keep up.
+        if (more <= 0) {
+            port.memory().giveBack(-more);
+        } else if (!port.memory().tryTake(more, unsent > 0 ? Fill.NEARLY_ALL : Fill.ALL)) {
             return false;
         }
-        if (wanted < reservedBytes) {
-            port.memory().giveBack(reservedBytes - wanted);
-        }
+        port.commands().take(wanted - reservedBytes);
         reservedBytes = wanted;
+        reservedReplyBytes = unsent;
         return true;
     }
 
     private long countedBytes(int awaitedBytes) {
-        long held = decoder.heldBytes() + conversation.heldBytes() + unsentBytes();
+        long held = decoder.heldBytes() + conversation.heldBytes();
         return Math.max(0, held + awaitedBytes - UNCOUNTED_BYTES);
     }
 
@@ -264,6 +290,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     /** Long commands are admitted a few at a time, so one that stalls must soon make way for those that wait. */
     private void checkProgress() {
+        if (reservedReplyBytes > 0) {
+            advance(); // Some may have been read, here or on the connections that made memory scarce.
+        }
         nextCheck = null;
         if (!channel.isActive() || !needsProgress()) {
             return;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What a node's Redis connections share.
  *
  * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
- * @param admittedBytes while more than this is held, new long commands wait in their sockets
+ * @param commands counts their commands alone, so that a slow reader holds up no sender. Without room, one waits in its socket.
  * @param waiting how many connections have a long command that waits so
  * @param pipelining how many have enough commands in line for a wave of writes
  */
@@ -21,18 +21,17 @@ public record RedisPort(
         String clusterId,
         Function<String, @Nullable Role> authenticate,
         Credits memory,
-        long admittedBytes,
+        Credits commands,
         AtomicInteger waiting,
         AtomicInteger pipelining) {
     private static final long LEAST_BYTES = 96 << 20;
-    private static final long LEAST_ADMITTED_BYTES = 24 << 20;
 
     public RedisPort(String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes) {
         this(
                 clusterId,
                 authenticate,
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
-                Math.max(LEAST_ADMITTED_BYTES, memoryBytes / 32),
+                new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicInteger());
     }

@@ -21,6 +21,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
@@ -139,17 +140,41 @@ class UnrulyClientsIT {
 
     @Test
     void stalledRedisCommandsMakeWayForOneThatWaits() throws IOException {
-        Address redis = Address.parse(cluster.view().map().member(0).resp());
         byte[] unfinished = ("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$16000000\r\n" + "x".repeat(16_000_000)).getBytes(UTF_8);
         for (int i = 0; i < 5; i++) {
-            sockets.add(new Socket(redis.host(), redis.port()));
-            sockets.getLast().getOutputStream().write(unfinished);
+            redis().getOutputStream().write(unfinished);
         }
         sockets.getLast().getOutputStream().write("\r\n".getBytes(UTF_8));
         assertThat(sockets.getLast().getInputStream().readNBytes(5))
                 .asString(UTF_8)
                 .isEqualTo("+OK\r\n");
         assertThat(sockets.getFirst().getInputStream().read()).isEqualTo(-1);
+    }
+
+    @Test
+    void slowRedisClientsDoNotHoldUpOrdinaryCommands() throws Exception {
+        Socket writer = redis();
+        writer.getOutputStream().write("*3\r\n$3\r\nSET\r\n$1\r\nw\r\n$16000000\r\n".getBytes(UTF_8));
+        writer.getOutputStream().write(new byte[1 << 20]);
+        assertThat(setByRedis("k", 4 << 20)).isEqualTo("+OK\r\n");
+        List<Socket> readers = List.of(redis(), redis(), redis(), redis());
+        for (Socket reader : readers) {
+            reader.getOutputStream().write("GET k\r\n".repeat(200).getBytes(UTF_8));
+        }
+
+        CompletableFuture<String> set = new CompletableFuture<>();
+        for (int step = 0; step < 600 && !set.isDone(); step++) {
+            for (Socket reader : readers) {
+                assertThat(reader.getInputStream().readNBytes(100_000)).hasSize(100_000);
+            }
+            writer.getOutputStream().write(new byte[20_000]);
+            if (step == 40) {
+                set.completeAsync(
+                        () -> setByRedis("a", 200_000) + setByRedis("b", 4 << 20), Thread::startVirtualThread);
+            }
+            Thread.sleep(50);
+        }
+        assertThat(set).isCompletedWithValue("+OK\r\n+OK\r\n");
     }
 
     @Test
@@ -291,6 +316,22 @@ class UnrulyClientsIT {
         Address address = Address.parse(cluster.node(0).address());
         sockets.add(new Socket(address.host(), address.port()));
         return sockets.getLast();
+    }
+
+    private Socket redis() throws IOException {
+        Address address = Address.parse(cluster.view().map().member(0).resp());
+        sockets.add(new Socket(address.host(), address.port()));
+        return sockets.getLast();
+    }
+
+    private String setByRedis(String letter, int bytes) {
+        try (Socket socket = redis()) {
+            String set = "*3\r\n$3\r\nSET\r\n$1\r\n" + letter + "\r\n$" + bytes + "\r\n" + "x".repeat(bytes) + "\r\n";
+            socket.getOutputStream().write(set.getBytes(UTF_8));
+            return new String(socket.getInputStream().readNBytes(5), UTF_8);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Socket greeted() throws IOException {
