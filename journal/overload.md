@@ -69,6 +69,56 @@ about 65 s and the second about 300, which we did not explain. Meanwhile backups
 A line of 19 GB takes longer than the default deadline. A `PONG` now says whether the client is in a line and the node's calls
 are being answered, and the default deadline starts again at each. One that the user set still holds.
 
+## One scheme of credits
+
+Eight mechanisms each counted bytes in a way of their own: two counters in each relay, a bulk share, a waiting share, windows for totals and for large
+replies, and allowances for the native and the Redis port. They had four lines and three ways to expire. Now each is a pool of `Credits`, with one
+kind of line, and grants, totals and large replies are `Loans`. The change added 841 lines and removed 732, counting two files that it split, so
+there are fewer ideas but no fewer lines. Handing waits back stays, since it decides what to do with a call that is already inside.
+
+A pending call had 34 fields. It is now a `ClientCall`, a `ClientChain` or a `PendingTotal`. A chain extends a call, and the table keeps spare
+objects of both kinds, so no call pays for a pointer or an allocation. `Session` stays whole for that reason: its replies in an object of their own would
+be one more cache miss for each of 6,000 connections.
+
+A pool must count only what its line waits for. The Redis port admitted commands by a count that included unread replies, so one slow
+reader stopped every `SET` of 20 KB on its node. Commands now have a pool of their own. On both ports, the last eighth of the room for replies
+is closed to slow readers.
+
+## Small calls beside large rounds
+
+This is `bench round --values double --beside 20000`, on a quiet machine with the usual cores. The target is a p99 of 25 ms.
+
+Timers in the nodes, not kept, gave these p99s in ms at 256 KiB, from one run each. The first row's generator also had a heap that was still growing,
+which explains its gap to the nodes' own figures. It now starts with 4 GB, touched.
+
+| | At the client | Writes, in a node | Reads | A task's wait for a relay | The log's largest frames |
+|---|---|---|---|---|---|
+| Before | 506 | 157 | 105 | 24-32 | 8-13 MB |
+| A window of 1 MiB for each node's large entries | 96 | 62 | 54 | 30 | 2-3 MB |
+| That, and 2 MiB of bulk let into a node, not 16 | 109 | 46 | 36 | 14 | 2 MB |
+
+There were two causes. Every primary logged a quarter of its totals at once, in the log that all groups share. And a relay added up all the frames that
+had arrived before it looked at anything else. The third row took the p50 from 19 ms to 6, but four slow senders would fill such a share. So
+the share stays, and a relay works on one bulk call in each turn (`BulkArrivals`). The window (`LogWindow`) holds only while small calls are being answered at that node.
+Long calls then go one piece at a time, not four, and what that costs them was not measured.
+
+Both together, alternately with the commit before, and with the same generator:
+
+| 256 KiB | Before | After |
+|---|---|---|
+| Small calls' p50, ms | 24, 16, 15 | 7.5, 7.1, 5.3 |
+| Their p99 | 146, 118, 105 | 48, 44, 37 |
+| Their worst | 234, 199, 158 | 92, 102, 93 |
+| Round | 1,671, 1,582, 1,505 | 1,601, 1,774, 1,598 |
+
+No run had an election or a failed call. **The target is missed.** Each node's collector stops it for 10 to 20 ms about three times a second, which is
+4% of the time, and a write needs two nodes. Syncs have a p99 of 15 to 30 ms, with three nodes and their snapshots on one disk. Next: use the
+arrays of large frames again, as they are about two thirds of what a node allocates, and keep totals where the collector need not copy them.
+
+At 1.6 MB, three runs on the quiet machine were stopped at 85 s, before their report. One run at a load average of up to 112 ended, with timers built in:
+p50 38 ms, p99 275 ms, rounds of 25 and 35 s, no election and no failed call. The collector took 31% of a node's time. Each log got 4.1 GB a round, five times the
+totals' size, probably because a node's 800 MB of totals do not fit in the 500 MB that it has for combining.
+
 ## What is left
 
 A group's log is one line, so a small call waits for the large entries before it, on the disk and on the link to each backup.

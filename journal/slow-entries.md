@@ -44,6 +44,19 @@ What went wrong on the way:
 - A long call's bytes counted against the small calls that were meant to pass it. The simulator found that as starvation in 1 seed of 150.
 - Totals of 100,000 keys were added up again on the node thread, dozens in a turn. Totals over 256 KiB no longer are.
 
+## Cold nodes with little CPU
+
+Fresh nodes still held elections under 300 `merge-all`s of 100,000 keys. A watchdog printed the node thread's stack whenever a task had waited 300 ms for it.
+Cold code needs about 100 ms for one such call or entry, while the compiler competes for the core. There were two causes:
+
+- On one or two cores the node thread is also a relay, and it added up every call that had arrived before its next heartbeat. It now takes one bulk call in a turn.
+- An entry of 900 KB is under the 1 MiB that always counts as slow, and a new group had no measurement. So a primary applied it on the node thread, and a follower's
+  node thread waited for it at the next entry. Small entries also made the measurement fade. Now 128 KiB counts as slow until an entry that large has been fast.
+
+With one shared core for each node, one run each, the longest stall fell from 631 ms to under 300. With all three nodes on one shared core and 150 calls,
+nothing was gained: 50 and 55 elections before, 46 twice with the first change, and 52 with both. 10 and 131 calls went unanswered before, and 82 to 98 after. One call can still outlast
+the timeout on a tenth of a core, as can [touching new memory](large-calls.md#a-cold-node) for frames of 12 MB.
+
 ## Left undone
 
 A group's own small calls wait while its slow entry runs, which is about a second for a few million new keys. One read of 16 MiB of small entries
