@@ -24,7 +24,7 @@ public final class BackupCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "FILE",
-            description = "Replaced once the new backup is whole, unless it is another cluster's.")
+            description = "Replaced once the new backup is whole, unless it is another cluster's or release's.")
     private Path file = Path.of("");
 
     @Mixin

@@ -95,14 +95,16 @@ final class BackupFile {
         }
     }
 
+    record Head(String label, boolean isOfThisFormat) {}
+
     /** Null if the file does not begin as a backup does. */
-    static @Nullable String labelOf(Path file) throws IOException {
+    static @Nullable Head headOf(Path file) throws IOException {
         try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
             if (!Arrays.equals(in.readNBytes(MAGIC.length), MAGIC)) {
                 return null;
             }
-            in.readInt();
-            return new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
+            int format = in.readInt();
+            return new Head(new String(in.readNBytes(in.readUnsignedShort()), UTF_8), format == FORMAT);
         } catch (EOFException _) {
             return null;
         }

@@ -13,13 +13,20 @@ record Label(String clusterId, String id) {
         return new Label(clusterId, SALVAGED + id);
     }
 
-    /** The file in its place may be all that is left of a cluster, or be whole where a salvage is not. */
+    /** The file in its place may be all that is left of a cluster, the only way back from an upgrade, or whole where a salvage is not. */
     void requireMayReplace(Path file) throws IOException {
-        String old = Files.exists(file) ? BackupFile.labelOf(file) : null;
-        if (old != null && !old.startsWith(clusterId + "/")) {
+        BackupFile.Head head = Files.exists(file) ? BackupFile.headOf(file) : null;
+        if (head == null) {
+            return;
+        }
+        String old = head.label();
+        if (!old.startsWith(clusterId + "/")) {
             throw CommandFailure.refused(file + " is a backup of another cluster, " + old.split("/", 2)[0]
                     + ", and this one is " + clusterId + ". Move that file away, or give another name");
-        } else if (old != null && id.startsWith(SALVAGED) && !old.startsWith(clusterId + "/" + SALVAGED)) {
+        } else if (!head.isOfThisFormat()) {
+            throw CommandFailure.refused(file + " is another release's backup, which you would need to go back to that"
+                    + " release. Move it away, or give another name");
+        } else if (id.startsWith(SALVAGED) && !old.startsWith(clusterId + "/" + SALVAGED)) {
             throw CommandFailure.refused(
                     file + " is a whole backup, and a salvage may hold less. Move it away, or give another name");
         }
