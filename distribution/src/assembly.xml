@@ -26,6 +26,11 @@
         <include>testing/**/README.md</include>
         <include>examples/*/README.md</include>
         <include>journal/**</include>
+        <include>client/target/muster-client-${project.version}.jar</include>
+        <include>python/pyproject.toml</include>
+        <include>python/LICENSE</include>
+        <include>python/src/muster/**/*.py</include>
+        <include>python/src/muster/py.typed</include>
         <include>python/examples/*.py</include>
       </includes>
     </fileSet>
