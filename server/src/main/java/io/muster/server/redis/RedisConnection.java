@@ -14,6 +14,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
@@ -91,6 +93,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        if (decoder.heldBytes() > 0 && channel instanceof EpollSocketChannel && channel.isActive()) {
+            // Some clients send the rest of a command only once this part is acknowledged, which Linux puts off for 40
+            // ms.
+            channel.config().setOption(EpollChannelOption.TCP_QUICKACK, true);
+        }
         advance();
     }
 
