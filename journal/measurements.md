@@ -307,29 +307,40 @@ compiled and replicas first compared digests, and 1.0% once warm.
 
 ## Single calls
 
-These figures are of version 0.1.0. Calls of deployed types now cross to a second process, and are slower.
-
-What one caller sees, on the machine and cluster of [Performance](../docs/performance.md). Figures are medians in milliseconds, from
-one short run, and every answer in Java and Python was checked. A second run, on a busier host, took up to twice as long for
-small calls and six times as long for the largest writes.
-
     bench/wide java python redis own-type      # add --secure in front for TLS
 
 ### By size
 
-Java's ranges are over all methods that store or read such a value. Python and Redis set and get a `value`.
+What one caller sees, in milliseconds, from one short run at b745927a. Each method has a median, and a cell gives the median and the worst of
+those, over all methods that store or return such a value. Every answer in Java and Python was checked. The first three rows and the last are from the
+machine and cluster of [Performance](../docs/performance.md), with nothing else running. Python's run there was cut off among the last methods of 16 MiB of doubles.
+**Java and Python over TLS ran on a machine with a load of 50,** where plain calls also took two to four times as long.
 
-| Value | Java: write | Java: read | Python: write, read | Redis port: `SET`, `GET` |
+| Writes | 8 bytes | 64 KiB | 1 MiB | 16 MiB (Redis: 16 MB) |
 |---|---|---|---|---|
-| 8 bytes | 0.8-1.4 | 0.4-0.7 | 0.7, 0.3 | 1.0, 0.5 |
-| 64 KiB | 1.2-1.8 | 0.7-1.1 | 1.3, 0.3 | 1.9, 0.5 |
-| 1 MiB | 6-57 | 1.5-23 | 5.7, 1.0 | 9.1, 2.7 |
-| 16 MiB (Redis: 16 MB) | 108-466 | 30-80 | 133, 20 | 232-907 over three runs, 42 |
+| Java | 0.8, 1.2 | 2.1, 4.0 | 7.7, 10 | 87, 138 |
+| Python | 0.7, 1.2 | 1.4, 2.9 | 8.2, 11 | 80, 156 |
+| Redis port | 0.9, 1.0 | 2.4, 3.0 | 8.7, 13 | 118, 152 |
+| Java, TLS | 1.6, 5.0 | 3.8, 12 | 18, 77 | 122, 212 |
+| Python, TLS | 4.8, 6.6 | 9.5, 18 | 19, 51 | 152, 440 |
+| Redis port, TLS | 0.8, 1.0 | **44, 48** | **52, 56** | 152, 175 |
 
-Every method of a counter, latch, barrier or semaphore costs what a value of 8 bytes does. Python's `AsyncClient` takes about
-as long as its `Client`. Until a node has used its heap once, a 16 MiB write can take over a second, and on crowded cores cause an
+| Reads | 8 bytes | 64 KiB | 1 MiB | 16 MiB |
+|---|---|---|---|---|
+| Java | 0.5, 0.9 | 0.9, 2.0 | 2.5, 4.1 | 38, 49 |
+| Python | 0.6, 0.9 | 0.7, 1.5 | 2.0, 5.0 | 33, 53 |
+| Redis port | 0.4, 0.4 | 0.7, 0.8 | 2.3, 2.5 | 36, 39 |
+| Java, TLS | 1.7, 2.6 | 1.7, 2.7 | 4.0, 16 | 57, 117 |
+| Python, TLS | 2.8, 5.1 | 4.3, 12 | 8.1, 14 | 53, 89 |
+| Redis port, TLS | 0.4, 0.6 | 0.9, 1.2 | 3.0, 3.9 | 42, 50 |
+
+The slowest writes are those that also return the value. A set of one task with one merge takes 4.8, 5.6, 11 and 82 ms in Java.
+The sweep found three gaps, all at the Redis port, and [its journal](redis-port.md) has their fixes: pipelines of writes, large text, and the two cells in bold.
+
+Until a node has used its heap once, a 16 MiB write can take over a second, and on crowded cores cause an
 election. `MUSTER_JAVA_OPTS='-Xms1g -XX:+AlwaysPreTouch'` [pays that at the start](large-calls.md#a-cold-node) instead.
-Single calls over TLS have not been timed on a quiet machine.
+
+The two tables below are of version 0.1.0. Calls of deployed types now cross to a second process, and are slower.
 
 ### By the size of a map
 

@@ -94,3 +94,27 @@ judged too much risk to the main job, and then built once staged tasks had shown
 `WaveTest` plays 2,000 interleavings of a caller that dies at any step, primaries that take over and snapshots. It caught three planted bugs of three. On real nodes, three writers made
 2.6 million increments through 15 pauses and 6 kills, while six readers made 36,000 pairs of reads against the order. No reply, pair or final count was wrong.
 The simulator does not run the Redis port.
+
+On the quiet machine of [Performance](../docs/performance.md), before (4a561d45) and after, in turn, in thousands of `INCR` a second:
+
+| Connections, pipeline, keys | Before | With waves |
+|---|---|---|
+| 1, 100, 10,000 | 1.8, 1.8, 1.7 | 14.2, 13.8, 13.3 |
+| 1, 16, 10,000 | 1.9, 1.9, 1.8 | 3.8, 3.5, 3.7 |
+| 8, 100, 100,000, on cold nodes | 5.5, 5.4, 5.5 | 23, 19, 21 |
+| 8, 16, 100 | 9.4, 9.0, 9.0 | 9.9, 9.5, 9.5 |
+| 50, 16, 10,000 | 34, 34, 34 | 35, 34, 34 |
+| 1, 100, 1 | 85, 119, 122 | 136, 114, 117 |
+
+**Unrelated keys are still eight times slower than one key.** A wave of 100 takes 7 ms, of which four bare trips would be 3. The profile is flat: a command is two logged
+calls on three replicas, and an object with a timer that is made and removed. The next ideas are one call for each group where there is now one for each slot, which must survive a split,
+and opening the next wave's record during the last step of this one.
+
+## Large values
+
+A third of a 16 MB `SET`'s processor time went on making a string of the value and encoding it again, on each replica. The bytes are now only checked, eight at a time, and the
+median went from 190, 175 and 202 ms to 120, 128 and 121. A native write takes 87. What is left is copies, and `STRLEN` still copies the whole value.
+
+Over TLS, every write of 64 KiB or 1 MiB from `redis-benchmark` took 40 ms too long. A socket with Nagle's algorithm on showed the same, and one without did not:
+the client holds its last record until the first is acknowledged. The port now asks for an immediate acknowledgement whenever it holds part of a command.
+On a busy machine, 64 KiB then took 11 ms where it had taken 53.

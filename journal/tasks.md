@@ -159,7 +159,11 @@ on a fresh cluster each time, and each figure is from 2 or 3 seconds. `bench tas
 |---|---|---|---|---|
 | 32 KiB, old; the barrier ran first | 1,683, 280, 262 | 419, 236, 207 | 72, 44, 49 | 22, 16, 15 |
 | 32 KiB, new; the barrier ran first | 159, 146, 153 | 238, 152, 189 | 13, 13, 13 | 15, 17, 15 |
+| 32 KiB, new (4a561d45); tasks ran first | 452, 219, 202 | 221, 163, 147 | 18, 13, 14 | 21, 14, 15 |
 | 4 KiB, new; both warm | 73, 63, 71 | 68, 66, 68 | 5.0, 4.8, 4.9 | 5.1, 5.7, 5.5 |
+
+Whichever runs first pays for the cold nodes, though it has 5 s to warm up. Over all six runs the medians are 180 and 176 ms. On warm nodes they are 153 and 163. **On cold ones tasks
+take 219 against 189, and their worst run 452.** Why they warm up more slowly was not profiled. They have more code to compile, so ahead-of-time profiles are the next idea.
 
 ## What one task costs
 

@@ -64,3 +64,9 @@ Two alternating runs of each, of 2 or 3 measured seconds, on one plain and one s
 
 Small calls pay most, since each is a record of its own. The load generator's CPU time also doubled, and which side set the
 limit was not found out.
+
+## 6,000 connections at once
+
+`bench/crowd 6000 --secure`, on fresh nodes of four cores, with 60 Python processes on 16 more and nothing else running (4a561d45). The last worker had its first result after
+2.4, 2.6 and 2.3 s, and the nodes had spent 24, 26 and 23 processor seconds. So their 12 cores were nearly full. In a profile on a busier machine, 42% of that was
+the compiler and 34% the relays, handshakes included. Nothing was changed. The next idea is to have the code compiled before the fleet comes, with ahead-of-time profiles.
