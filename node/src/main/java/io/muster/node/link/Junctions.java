@@ -26,7 +26,7 @@ public final class Junctions {
     private static final long REMIND_MILLIS = 1000;
 
     /** A link that loses what it is given is closed within this time. */
-    private static final long UNCONFIRMED_MILLIS = 2000;
+    static final long UNCONFIRMED_MILLIS = 2000;
 
     private final int self;
     private final Peers peers;
@@ -81,7 +81,7 @@ public final class Junctions {
         }
     }
 
-    /** Whether what was last sent to the node took this peer's link. */
+    /** Whether what was lately sent to the node took this peer's link. */
     public boolean leadsThrough(int node, int peer) {
         return pathfinder.leadsThrough(node, peer);
     }

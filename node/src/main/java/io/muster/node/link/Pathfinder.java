@@ -47,6 +47,12 @@ final class Pathfinder {
         Way detour;
 
         Way lastTaken = Way.DIRECT;
+        /** The way before the usual one last changed, which may still hold calls. */
+        @Nullable
+        Way former;
+
+        long formerSince;
+        boolean wasUsed;
         long reviewedAt;
         /** Since when the way in use has owed an answer, or 0. */
         long silentSince;
@@ -86,14 +92,25 @@ final class Pathfinder {
             to.reviewedAt = clock.now();
             prober.probe(node, usual, false);
         }
+        if (to.detour == null && !usual.equals(to.lastTaken) && to.wasUsed) {
+            to.former = to.lastTaken;
+            to.formerSince = clock.now();
+        }
+        to.wasUsed = true;
         to.lastTaken = to.detour == null ? usual : to.detour;
         return to.lastTaken;
     }
 
-    /** Whether what was last sent to the node took this peer's link. */
+    /** Whether what was lately sent to the node took this peer's link. */
     boolean leadsThrough(int node, int peer) {
         Destination to = destinations.get(node);
-        return (to == null ? node : to.lastTaken.firstHopTo(node)) == peer;
+        if (to == null) {
+            return node == peer;
+        }
+        return to.lastTaken.firstHopTo(node) == peer
+                || (to.former != null
+                        && to.former.firstHopTo(node) == peer
+                        && clock.now() - to.formerSince < Junctions.UNCONFIRMED_MILLIS);
     }
 
     /** Calls to the node are slow. */

@@ -6,13 +6,17 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.env.Lane;
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.simulation.model.Vector;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +81,21 @@ class BusyJunctionStoriesTest extends Story {
 
         assertThat(firstHops()).containsExactly(a);
         assertThat(worstWait / MILLISECOND).isLessThan(600);
+    }
+
+    @Test
+    void aTotalThatWasLostAtTheJunctionIsSentAgainThoughItsNodeIsNoLongerBusy() {
+        keepCalling(30);
+        assertThat(firstHops()).containsExactly(junction);
+        Cut stall = network.drop(between(home, junction).and(packet -> packet.lane() == Lane.BULK));
+        Vector large = Vector.of(LongStream.range(0, 8192).map(i -> i << 40).toArray());
+        Answer merge = client.call(ModelRequest.of("map", TAG + "stats", "merge", "sums", large));
+        callsEvery10Millis = 0;
+        assertNoAnswerFor(800 * MILLISECOND, merge);
+        stall.heal();
+        network.tellClosed(junction, home);
+
+        within(200 * MILLISECOND, merge::isGiven);
     }
 
     /** Where the home sends its calls, once it has had a second to settle. */
