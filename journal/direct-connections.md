@@ -103,5 +103,7 @@ As built, with 24 load machines on two more sets of machines. One node of the se
 
 **At a million calls a second they lost.** The load machines were the limit. A connection that carries three calls a second acknowledges each reply
 in a packet of its own, so they sent a third more packets and fell behind. A client now uses no shortcuts while most of its calls take over 50 ms.
+With that rule, on another set, a million calls a second had 79 and 327 ms, and three runs at 300,000 had 11.7-12.3 and 38-41. For the first 15 s, while
+shortcuts open, the p99 is 50 to 200 ms. How much of that is the handshakes, and how much the load's cold JVMs, we did not separate.
 
 The Python client has no shortcuts. Not measured: TLS, where a fleet's shortcuts cost each node 6,000 more handshakes over ten seconds.

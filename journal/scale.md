@@ -259,12 +259,33 @@ link tells the homes that it has lately replied to, when they next ask who leads
 Under `mix --record` with shortcuts and 6,000 parties waiting, on the set with a saturated node, each second's worst wait was mostly 120 to 320 ms. A pause
 made it 645, a partition 583, a stalled connection 774 and a power loss 913. All 20.5 million calls were right.
 
+With the notice of lost replies, on a fourth set, the partition and its end cost nothing more. But **the stalled bulk connection made a round take 4.3 s,** though both ends
+had replaced it within a second. By reading, we found a way to lose a total: a node remembered only the way that it had used last. If the total went through a junction, and the
+stall then made the node idle, so that it went back to direct links, the broken link was not blamed. The simulator reproduced that, and a node now remembers
+its former way for 2 s. That this was the cause on the real machines is not proven, and they were not tried again.
+
+## The figures of `docs/scale.md`
+
+They are of commit `5f5d28c6`, on one set of machines, apart from the faults under `mix`. The release was not run beside them, so only the trial above
+shows what large rounds gained. The sets differ more than that gain:
+
+| ms, with the floor in brackets | First set, with the old wait | Second set | Fourth set |
+|---|---|---|---|
+| `round`, 64 KiB of doubles | 256 (164) | 288 (228) | 300, 318, 335 (166, 254) |
+| `round`, 256 KiB of doubles | | 1,256 (1,114) | 1,476, 1,267 (1,258) |
+| `round`, 4 KiB of longs | 82 (36) | 101 | 94, 98, 94 (44) |
+| `allreduce`, 64 KiB of doubles | | 127 (220) | 118, 131, 126 (139, 154) |
+
+The bare echo at `mix`'s rate had a p50 of 1.4 to 11 ms, by load machine. Its p99 was over 70 ms even where `mix`'s was 40, so we do not trust that figure.
+
 ## The next idea for each miss
 
-| Miss | Next |
-|---|---|
-| p99 of `mix` | One bare round trip under that load has a p99 above the target, so measure on a real network first. Then the blend of direct and relayed calls. |
-| `round` | Five calls in a row, each as slow as the slowest machine, with two thirds of the cores idle. Let a chain run its two merges side by side, and let a barrier's release carry the read. |
-| `hot` | It is 6,000 callers divided by four round trips. A junction could send one reply for its whole row. |
-| A stalled connection costs 2 s | Questions of who leads take the control lane, so they miss a stall of the data lane. Ask on the lane that the calls took. |
-| Throughput per node at 1,000 | Each of a node's 58 links carries too little to batch, and a closed loop runs at the pace of the slowest machines. A cube would have half the links. |
+| Miss | Profile | Next |
+|---|---|---|
+| `round`, 64 KiB | A node takes in 30 MB a round and sends 22, where the floor needs 22 and 14. About 6 each way are replication, as a map is logged several times. Cores are 40% busy, and the slowest tunnel sets the pace. | Have each node tell every primary that its totals are complete. A map could then be logged once, with no lull. |
+| `round`, 4 KiB | Of 82 ms, the read takes 20 and the claim 28 on the slowest node, the merges 10, and their commit and the barrier 24. | Let a barrier's release carry the read, and have a node claim once for its cohort. |
+| `allreduce`, 4 KiB | Not profiled. By its path, it has a junction's hops and a commit more than the floor. | Let a follower release its row, since it knows of the commit as soon as it has the entry. |
+| p99 of `mix` | The hot counter's calls, 13% of all, still make eight hops. Nodes are 63% busy. | Send those from a home straight to the primary, paced, in place of the junction. |
+| `mix` at 1,000,000/s | The p50 is 79 ms, so calls are relayed. Cores are only half busy, and load machines retransmit up to 280 packets a second. | Measure with more load machines first. |
+| `hot` | It is 6,000 callers divided by four round trips. | A junction could send one reply for its whole row. |
+| Throughput per node at 1,000 | Each of a node's 58 links carries too little to batch, and a closed loop runs at the pace of the slowest machines. | A cube would have half the links. |
