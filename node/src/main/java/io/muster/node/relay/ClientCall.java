@@ -135,14 +135,6 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         return isPart() && chainHoldsMuch;
     }
 
-    @Override
-    long touch(int depth) {
-        if (depth == 0 || session == null) {
-            return super.touch(depth);
-        }
-        return depth == 1 ? bytes.length + session.touch(0) : session.touch(1);
-    }
-
     /** Copies what it needs of borrowed bytes. */
     final void keep() {
         if (borrowed) {

@@ -101,11 +101,6 @@ final class ClientChain extends ClientCall {
     }
 
     @Override
-    long touch(int depth) {
-        return super.touch(depth) + (depth == 0 ? 0 : depth == 1 ? heldReplies.size() : heldReplies.array().length);
-    }
-
-    @Override
     void release() {
         super.release();
         partsLeft = nextPart = 0;

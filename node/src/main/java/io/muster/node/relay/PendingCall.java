@@ -10,9 +10,6 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
     /** This object and its place in the table. */
     private static final int BOOKKEEPING_BYTES = 192;
 
-    /** How many pointers away the last of its data is. */
-    static final int DEPTH = 2;
-
     static final byte[] NO_BYTES = {};
 
     long tag;
@@ -54,11 +51,6 @@ abstract sealed class PendingCall permits ClientCall, PendingTotal {
     /** Whether a total is being sent for it. */
     boolean awaitsTotal() {
         return false;
-    }
-
-    /** Loads what is this many pointers away. The result means nothing. */
-    long touch(int depth) {
-        return tag + resendAt + length;
     }
 
     abstract void noteResent();

@@ -38,10 +38,6 @@ final class PendingCalls {
     private int size;
     private int waitingCount;
 
-    /** Keeps the compiler from dropping the loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long sink;
-
     PendingCalls(RelayShares shares, RandomGenerator random, Consumer<ClientCall> onRemoved) {
         this.onRemoved = onRemoved;
         this.shares = shares;
@@ -128,21 +124,6 @@ final class PendingCalls {
         int place = placeOf(tag);
         PendingCall call = place < places.size() ? places.get(place) : null;
         return call != null && call.tag == tag ? call : null;
-    }
-
-    /** Thousands of connections take turns, so each call has left the cache. Fetched together, their misses overlap. */
-    void prefetch(long[] tags, int count) {
-        @Nullable PendingCall[] calls = new PendingCall[count];
-        for (int i = 0; i < count; i++) {
-            calls[i] = placeOf(tags[i]) < places.size() ? places.get(placeOf(tags[i])) : null;
-        }
-        long sum = 0;
-        for (int depth = 0; count > 1 && depth <= PendingCall.DEPTH; depth++) {
-            for (PendingCall call : calls) {
-                sum += call == null ? 0 : call.touch(depth);
-            }
-        }
-        sink = sum;
     }
 
     /** The chain of which the call is a part, unless that has ended. */

@@ -72,7 +72,7 @@ public final class Relay {
         tasks = new TaskPort(this, batchers, thread);
         admission = new Admission(home, tasks, staleStampMillis);
         runner = new CallRunner(this, admission);
-        replies = new ReplyQueue(pending, runner::onReply);
+        replies = new ReplyQueue(runner::onReply);
     }
 
     /** A connection that starts with a hello, whose token gives its role, or null to refuse it. */

@@ -24,15 +24,12 @@ final class ReplyQueue {
     private final Deque<Batch> batches = new ArrayDeque<>();
     private final Deque<Batch> bulk = new ArrayDeque<>();
     private final ReplyBatch.Reader reader;
-    private final PendingCalls pending;
     private int sharedReplies;
-    private final long[] tags = new long[REPLIES_PER_GO];
 
     /** With a shared result, the batch is only tags. */
     private record Batch(ByteReader in, @Nullable ByteReader shared, Runnable taken) {}
 
-    ReplyQueue(PendingCalls pending, ReplyBatch.Reader reader) {
-        this.pending = pending;
+    ReplyQueue(ReplyBatch.Reader reader) {
         this.reader = reader;
     }
 
@@ -65,23 +62,11 @@ final class ReplyQueue {
         take(bulk, 1);
     }
 
-    private void prefetch(Batch batch, int most) {
-        ByteReader in = new ByteReader(
-                batch.in().array(), batch.in().position(), batch.in().remaining());
-        int count = 0;
-        for (; count < most && in.hasMore(); count++) {
-            tags[count] = in.i64();
-            in.skip(batch.shared() == null ? in.count() : 0);
-        }
-        pending.prefetch(tags, count);
-    }
-
     private void take(Deque<Batch> line, int count) {
         Batch batch = line.remove();
         ByteReader in = batch.in();
         ByteReader shared = batch.shared();
         try {
-            prefetch(batch, count);
             for (int i = 0; i < count && in.hasMore(); i++) {
                 if (shared == null) {
                     ReplyBatch.readNext(in, reader);

@@ -174,10 +174,6 @@ public final class Session {
         relay.forget(this);
     }
 
-    long touch(int depth) {
-        return depth == 0 ? heardAt + unanswered : places.count + (connection.isBehind() ? 1 : 0);
-    }
-
     boolean hasOneCall() {
         return unanswered == 1;
     }
