@@ -155,7 +155,7 @@ replies, syncs and pauses, and each thread's processor time, beside the compiler
 |---|---|
 | Kills took either about 160 ms or about 365. In the slow ones nothing was answered for 60 ms after the election. The backlog was large enough for the bulk lane, whose link was only then dialed, and waited behind 1,000 clients to be accepted. | A busy link keeps the bulk link open. |
 | C2 took two of each survivor's four cores for 300 ms. The limits on traps cover neither type speculation nor handlers that no exception has reached, so the first broken socket and the first vote threw away the main methods. | Two more flags. C2 then took about half a core. |
-| A pause of 8 to 16 ms fell into nearly every failover. The classes filled 21 MB, where the JVM first collects them, so the lambdas that a failover links began a whole cycle. | `MetaspaceSize` |
+| The classes filled 21 MB, where the JVM first collects them, so the lambdas that a failover links could begin a whole cycle. | `MetaspaceSize`. It was not the only cause: a pause of 11 to 13 ms still fell into both traced runs after it. |
 | Batches of replies took turns, so the oldest and largest ended last. | Only those with a shared result take turns. |
 | The links closed 20 to 60 ms after the first clients' sockets, so the election ran amid the clients' handshakes. | A busy link has a second, high descriptor. In a test with 2,000 sockets, it closed after 3 ms instead of 36 to 42. |
 | The first forwarded probe and the first attached entry each threw away a hot method. | Those branches are methods of their own, which C2 does not inline before they have run. |
@@ -171,9 +171,15 @@ replies, syncs and pauses, and each thread's processor time, beside the compiler
 | The flags, the bulk link and replies in order | 183, 151, 219 | 575, 557, 545 |
 | That, with every branch compiled in the generator | 189 | 605 |
 | That, with relays at nice 5 and C2 at 10, so that the node thread and the log go first | 250, 315 | 570, 614 |
+| All the changes in the table above | 177, with the election at 20 to 40 ms instead of 40 to 140 | 602 |
 
 The rows with 369 and 364 are the ones that showed the bulk link, and say nothing about their flags. Loading all of a node's classes at its start
-was tried and removed: C2 leaves out a branch whose own reference to a class is unresolved, even if the class is loaded.
+was tried, in four runs of the seventh row, and removed: C2 leaves out a branch whose own reference to a class is unresolved, even if the class is loaded.
+
+Both aims are still missed. Two nodes need about 3 of their 4 cores for the steady load, and C2 takes up to one more for the paths of accepting and retrying,
+which have never been hot. So little is left for the backlog: after a silence its 40,000 calls take 200 ms to drain. The generator is full too, with seven
+of its 16 cores compiling. The next ideas are to run those two paths at the start, and for a client to shake hands with another node as soon as a ping is
+late, while the survivors still have time.
 
 ## Tasks
 

@@ -144,3 +144,45 @@ for the nodes. What is left on them: the node thread's 100 ticks a second, which
 
 The 6,000 TLS connections, opened at once by 60 Python processes, had their first results after 11.2 s, and 8.5 s on the released build. They cost fresh
 nodes 50 and 46 processor seconds, compiling included. Nothing was changed for that.
+
+## Each trick alone
+
+One run of each on a quiet machine, at 97d66dd1 and a few commits more: `round` with 4 KiB of longs for 3 s, and then `mix` at 300,000/s on 300,000 objects
+for 5 s. Polling does nothing under those loads, so its row is a third run of the default, and the three show the noise.
+
+| Without | Round, ms | `mix`: p50, p99, ms | The nodes' cores in `mix` | Decision |
+|---|---|---|---|---|
+| Nothing | 62.0; 58.2 | 4.7, 20.6; 4.4, 11.9 | 9.75; 9.73 | |
+| Polling for a lone caller | 55.8 | 3.8, 9.4 | 9.65 | Kept, though it earns nothing here. One caller's p50 is 0.64 ms without it and 0.52 with, for 3.4 more cores, and must stay near 0.1.0's 0.46. |
+| The relays' naps | 58.6 | 4.0, 15.1 | 9.74 | Kept, on the evidence below. |
+| Writes that bypass Netty | 56.9 | 4.6, 18.1 | 9.86 | Kept, narrowly. Below, they save the relays 3.5%. |
+| The relays' prefetching of calls | 56.5 | 3.8, 11.0 | 9.68 | Removed. |
+| Compiling every branch | 56.1 | 3.8, 10.0 | 9.40 | Kept for [failover](failover.md#slower-than-442e9e6-and-why), at 3% of the processor time. It also makes every capturing lambda call into the JVM. |
+| Deep inlining | 56.5 | 4.0, 10.5 | 9.78 | Limiting it cost nothing here, but large rounds were not tried, so it is not limited. |
+| The default, but four relays | 58.2; 57.0 | 4.1, 9.6; 4.8, 12.7 | 9.82; 9.91 | No gain beyond the noise, so there are still three. |
+
+Pinning and raw calls to the scheduler had been removed before.
+
+## `mix` at 300,000/s, again
+
+Variants took turns every 0.6 s inside one run of 30 s, on 3 million objects. Cells give the mean in ms, and the share of calls over 10 ms, which the aim puts at 1%.
+The last two columns are from a busier host.
+
+| | 3 relays | 4 relays | 3 relays | 4 relays, `SCHED_BATCH` |
+|---|---|---|---|---|
+| As it is | 5.0, 5.3% | 4.7, 1.7% | 5.1, 3.5% | 6.8, 13% |
+| Relays under `SCHED_BATCH` | 4.9, 4.1% | 4.7, 2.3% | | |
+| All busy threads under it | 4.8, 2.6% | 4.7, 1.4% | 5.1, 3.2% | |
+| Short slices for the node thread and the log | 4.7, 3.0% | 4.9, 2.8% | | |
+| Relays at nice 5 | 4.6, 2.8% | 4.6, 2.0% | | 8.1, 21% |
+| A core for each relay and the node thread | 4.1, 1.8% | | | |
+| No naps | | | 7.1, 17% | 9.0, 32% |
+| Naps of 0.3 ms | | | 6.4, 7.1% | 6.2, 6.1% |
+| The node thread naps too | | | 6.5, 9.4% | 6.7, 8.4% |
+| One batch in flight; four | | | 6.6, 9.7%; 6.4, 11% | 7.8, 21%; 8.2, 18% |
+| All writes through Netty | | | 6.7, 13% | |
+
+None reaches the aim, and the host changes more than any of them. Pauses are not the cause: leaving out the calls near one changed 5.3% to 5.0%.
+A node is 3.2 of its 4 cores busy: relays 1.9, the node thread 0.8, and the log and the followers' thread 0.2 each. The log waits for a core half as long again as it runs.
+A profile at half that rate was flat, with 65% in the kernel and no Java method over 2%. So the next idea is fewer system calls and wake-ups for each call, as `io_uring` would
+give, and not another setting. Pinning is the one setting that lowered the mean, and it [costs the round](combining.md#what-each-step-gave).
