@@ -238,7 +238,7 @@ class Allreduce(SharedObject[Form]):
         try:
             return self._request(kind, method, self.parties, party, round, *rest)
         except DidNotHappenError as error:
-            return self._request("change", "fail", party, round, error.message)
+            return self._request("change", "fail", self.parties, party, round, error.message)
 
     @remote
     def reduce(self, party: int, round: int, vector: object) -> Request[Any]:

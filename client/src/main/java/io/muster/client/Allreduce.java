@@ -129,7 +129,9 @@ public final class Allreduce extends SharedObject {
         System.arraycopy(rest, 0, arguments, 3, rest.length);
         Request<T> request = caller.request(kind, convert, TYPE, name(), method, arguments);
         RuntimeException failure = request.encodingFailure();
-        return failure == null ? caller.submit(request) : change(convert, "fail", party, round, failure.getMessage());
+        return failure == null
+                ? caller.submit(request)
+                : change(convert, "fail", parties, party, round, failure.getMessage());
     }
 
     /** A caller that blocks cannot change its arrays meanwhile. */

@@ -16,7 +16,7 @@ class AllreduceTest {
 
         var call = cluster.next().call();
         assertThat(call.view().method()).hasToString("fail");
-        assertThat(call.arguments()).startsWith(2L, 7L);
-        assertThat(call.arguments().get(2)).asString().contains("over the limit");
+        assertThat(call.arguments()).startsWith(3L, 2L, 7L);
+        assertThat(call.arguments().get(3)).asString().contains("over the limit");
     }
 }

@@ -90,7 +90,7 @@ class RandomCallsTest {
         if ((refused && !endedRound) || twin.object.type().effectOf(method) == Effect.READS) {
             assertThat(original.parts()).containsExactlyElementsOf(before);
         }
-        return !refused;
+        return !refused || (method.equals("fail") && endedRound); // An allreduce always refuses it.
     }
 
     /** Whether the arguments name a round of an allreduce that is yet to end, as an invalid contribution makes it. */

@@ -75,7 +75,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
     public void apply(Invocation call) {
         Arguments arguments = new Arguments(call);
         switch (call.method()) {
-            case "reduce", "contribute", "allgather", "broadcast" -> readAndContribute(arguments, call);
+            case "reduce", "contribute", "allgather", "broadcast", "fail" -> readAndContribute(arguments, call);
             case Combiner.METHOD ->
                 contribute(
                         Contributions.readCombined(
@@ -86,14 +86,6 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                 finished.keepFrom(readRound(arguments));
                 forgetOldest(call);
                 call.complete(CommonResults.NULL);
-            }
-            case "fail" -> {
-                RefusedParty refused =
-                        new RefusedParty(arguments.integer("PARTY"), arguments.integer("ROUND", 0, LAST_ROUND));
-                String reason = arguments.text("REASON");
-                arguments.end();
-                failWithout(refused, reason, call);
-                call.complete(Status.BAD_ARGUMENT.result(reason));
             }
             case "status" -> {
                 arguments.end();
@@ -112,6 +104,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
             given = switch (call.method()) {
                 case "reduce", "contribute" ->
                     Contributions.readOne(arguments, call.method().equals("reduce"));
+                case "fail" -> throw RefusedParty.refusalIn(arguments);
                 default -> PartyValue.read(arguments, call.method().equals("broadcast"));
             };
         } catch (Refusal invalid) {

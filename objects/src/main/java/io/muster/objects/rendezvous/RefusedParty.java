@@ -1,10 +1,13 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.core.Arguments;
+import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,14 @@ public record RefusedParty(long party, long round) {
         } catch (MalformedException e) {
             return null;
         }
+    }
+
+    /** The method {@code fail} is a contribution that is always refused. */
+    static Refusal refusalIn(Arguments arguments) {
+        arguments.integer("PARTIES");
+        arguments.integer("PARTY");
+        arguments.integer("ROUND");
+        return new Refusal(Status.BAD_ARGUMENT, arguments.text("REASON"));
     }
 
     /** Text is stepped over, and a larger value ends the search, since decoding either could take much heap. */
@@ -57,7 +68,7 @@ public record RefusedParty(long party, long round) {
             return null;
         }
         ByteWriter out = Operation.begin(new ByteWriter(), type, call.name().toString(), "fail");
-        for (Object argument : new Object[] {refused.party, refused.round, cause}) {
+        for (Object argument : new Object[] {0, refused.party, refused.round, cause}) {
             Values.write(out, argument);
         }
         return out;

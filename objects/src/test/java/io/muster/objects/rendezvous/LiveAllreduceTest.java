@@ -138,9 +138,9 @@ class LiveAllreduceTest {
     @Test
     void aRoundCanBeFailedOnlyForAPartyThatHasNotCounted() {
         Reply waiting = reduce(3, 0, 0, 1);
-        assertThat(allreduce.send("fail", 0, 0, "too large").status()).isEqualTo(Status.BAD_ARGUMENT);
+        assertThat(allreduce.send("fail", 3, 0, 0, "too large").status()).isEqualTo(Status.BAD_ARGUMENT);
         assertThat(waiting.isWaiting()).isTrue();
-        assertThat(allreduce.send("fail", 1, 0, "too large").message()).isEqualTo("too large");
+        assertThat(allreduce.send("fail", 3, 1, 0, "too large").message()).isEqualTo("too large");
         assertThat(waiting.message()).contains("party 1 was refused: too large");
     }
 
