@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import signal
 import subprocess
 import threading
@@ -174,3 +175,27 @@ def test_a_give_back_that_fails_is_reported_and_hides_no_other_error(run, proxy,
     with pytest.raises(KeyError), hasty:
         raise KeyError
     assert "could not be withdrawn" in caplog.text
+
+
+@pytest.mark.parametrize("name", [None, "ada"])
+def test_a_lease_that_comes_as_its_client_closes_is_released_or_reported(run, client, proxy, name):
+    lock = f"late-{name}"
+    hasty = muster.AsyncClient(proxy.address, namespace=run, nodes="only-given", name=name)
+
+    async def close_in_mid_acquire():
+        await hasty.ready()
+        with pytest.raises(muster.OutcomeUnknownError):
+            await hasty.with_deadline(0.1).semaphore(lock).acquire()
+        repeat = asyncio.ensure_future(hasty.semaphore(lock).acquire())
+        await asyncio.to_thread(eventually, lambda: has_waiter(client, lock))
+        proxy.lose_replies = True
+        client.semaphore(lock).init(1)
+        await asyncio.sleep(0.1)
+        proxy.lose_replies = False
+        with pytest.raises(muster.OutcomeUnknownError, match="only a rerun") if name else contextlib.nullcontext():
+            await hasty.aclose()
+        with pytest.raises(muster.OutcomeUnknownError):
+            await repeat
+
+    asyncio.run(close_in_mid_acquire())
+    assert client.semaphore(lock).available() == (0 if name else 1)

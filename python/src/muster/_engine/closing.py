@@ -73,6 +73,8 @@ class Closing:
                 settled = _place_of(call)
                 self.left_waiting.pop(settled, None)
                 self.questions = {asked: place for asked, place in self.questions.items() if place != settled}
+            if call.withdrawing and in_doubt and result.status is not Status.DROPPED:
+                self._not_withdrawn(call, result.value)
         elif not self.has_begun or result.status in (Status.DROPPED, Status.NO_NAMESPACE):
             return
         elif call in self._giving_back:
@@ -94,7 +96,7 @@ class Closing:
         for call in self._calls.by_request_id.values():
             if call in self._giving_back:
                 self._not_given_back(call, why)
-            elif call.request is None and call.may_take():
+            elif call.may_take():
                 self._not_withdrawn(call, why)
         if not self._leftovers:
             return None

@@ -14,6 +14,17 @@ from .request import Options, Request
 #: Renewing for this long asks whether a lease that has no time to live is still held.
 _LONGEST_TTL_MILLIS = 1 << 40
 
+#: The answers that say whether a lease is held.
+_TELLING = (
+    Status.OK,
+    Status.WAIT_LIMIT,
+    Status.DELETED,
+    Status.FAILED,
+    Status.WRONG_TYPE,
+    Status.NO_NAMESPACE,
+    Status.DROPPED,
+)
+
 
 def is_needed(call: Call, result: Result) -> bool:
     """For a replayed call on a lease, also if its record has gone, and for a resumed wait whose result may be old."""
@@ -61,3 +72,8 @@ def verdict(call: Call, old: Result, answer: Result) -> Result | None:
         return old
     call.in_doubt = True
     return Result(Status.DELETED, "the wait that was given up was released, and its barrier has been deleted since")
+
+
+def leaves_lease_in_doubt(call: Call, result: Result) -> bool:
+    """Whether the question failed in a way that says nothing of the lease, which may well be held."""
+    return call.effect == "acquire" and not call.links and result.status not in _TELLING

@@ -145,8 +145,12 @@ class RequestTracker:
     def _withdrawal_answered(self, call: Call, result: Result) -> None:
         """The result may be the call's own, if that came first. A named call's withdrawal binds no other run."""
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
-        unconfirmed = call.request is not None and confirmation.is_needed(call, result)
-        self._settle(call, Result(Status.NO_ANSWER, "the client was closed") if unconfirmed else result)
+        if call.request is not None and confirmation.is_needed(call, result):
+            self.fail(call.request, "the client was closed")  # Its caller gets no lease, so closing must see to that.
+        if call.stage == "over":
+            self.closing.answered(call, result)
+        else:
+            self._settle(call, result)
         self.closing.give_back()
 
     def _discard(self, call: Call) -> None:
@@ -162,6 +166,11 @@ class RequestTracker:
         result = confirmation.verdict(call, old, answer)
         if result is None:
             self._restart(call)
+        elif (request := call.request) is not None and confirmation.leaves_lease_in_doubt(call, result):
+            self.give_up(request)  # As at a deadline, the lease is kept for the caller's repeat, or for closing.
+            if not call.is_named():
+                self._settle(call, old)
+            self.finish(request, None, OutcomeUnknownError(result.status, result.value))
         else:
             self._settle(call, result)
             self._calls.release(call)

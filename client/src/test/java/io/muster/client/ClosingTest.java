@@ -135,6 +135,52 @@ class ClosingTest {
         cluster.run(30_000);
         assertUnknown(take, Status.NO_ANSWER);
         assertThat(cluster.connections).allMatch(connection -> connection.closed);
+        assertThat(cluster.reported).singleElement().asString().contains("could not be withdrawn");
+    }
+
+    @Test
+    void aLeaseThatCameForAResumedAcquireAsItsClientClosedIsReleased() {
+        var first = muster.semaphore("gpus").acquireAsync(1);
+        cluster.next();
+        first.cancel(false);
+        var second = muster.semaphore("gpus").acquireAsync(1);
+        muster.close();
+        cluster.next().answer(7);
+        assertUnknown(second, Status.NO_ANSWER);
+        assertThat(cluster.next().call().operation()).isEqualTo("semaphore gpus release [7]");
+    }
+
+    @Test
+    void aLeaseThatCouldNotBeConfirmedIsReleased() {
+        var first = muster.semaphore("gpus").acquireAsync(1);
+        Received original = cluster.next();
+        first.cancel(false);
+        original.answer(7);
+        var second = muster.semaphore("gpus").acquireAsync(1);
+        cluster.next().refuse(Status.FULL);
+        assertUnknown(second, Status.FULL);
+        muster.close();
+        assertThat(cluster.next().call().operation()).isEqualTo("semaphore gpus release [7]");
+    }
+
+    @Test
+    void aRerunsAcquireIsInDoubtIfThereIsNoRoomToAskForItsLease() {
+        var acquire =
+                threeNodes().clientName("ada").build(cluster).semaphore("gpus").acquireAsync(1);
+        cluster.next().refuse(Status.CONFIRM, "7");
+        cluster.next().refuse(Status.FULL);
+        assertUnknown(acquire, Status.FULL);
+    }
+
+    @Test
+    void aNamedClientSaysThatItsAcquireWasServedAsItClosed() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var acquire = ada.semaphore("gpus").acquireAsync(1);
+        cluster.next();
+        ada.close();
+        cluster.next().refuse(Status.CONFIRM);
+        assertUnknown(acquire, Status.NO_ANSWER);
+        assertThat(cluster.reported).singleElement().asString().contains("gpus", "only a rerun");
     }
 
     @Test

@@ -56,7 +56,11 @@ final class ScriptedCluster implements Environment {
         }
 
         void refuse(Status status) {
-            connection.deliver(NodeFrames.reply(call, connection.clusterTime(), status.result("scripted")));
+            refuse(status, "scripted");
+        }
+
+        void refuse(Status status, String message) {
+            connection.deliver(NodeFrames.reply(call, connection.clusterTime(), status.result(message)));
         }
     }
 

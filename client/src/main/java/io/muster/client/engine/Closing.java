@@ -107,6 +107,9 @@ final class Closing {
                 leftWaiting.remove(call.place());
                 questions.values().removeIf(call.place()::equals);
             }
+            if (call.withdrawing && status != Status.DROPPED && leavesDoubt(result)) {
+                notWithdrawn(call, result.message());
+            }
         } else if (hasBegun() && status != Status.DROPPED && status != Status.NO_NAMESPACE) {
             if (givingBack.remove(call)) {
                 if (status != Status.OK) {
@@ -129,7 +132,7 @@ final class Closing {
         for (Call call : calls.all()) {
             if (givingBack.contains(call)) {
                 notGivenBack(call, why);
-            } else if (call.request == null && call.mayTake()) {
+            } else if (call.mayTake()) {
                 notWithdrawn(call, why);
             }
         }
@@ -143,9 +146,13 @@ final class Closing {
     private void withdrawalAnswered(Call call, Result result) {
         if (call.isNamed() && (result.status() == Status.OK || result.status() == Status.CONFIRM)) {
             keptForRerun(call);
-        } else if (result.status().outcome() == Status.Outcome.UNKNOWN || result.mayBeRelays()) {
+        } else if (leavesDoubt(result)) {
             notWithdrawn(call, result.message());
         }
+    }
+
+    private static boolean leavesDoubt(Result result) {
+        return result.status().outcome() == Status.Outcome.UNKNOWN || result.mayBeRelays();
     }
 
     private void keptForRerun(Call call) {

@@ -74,6 +74,16 @@ final class Confirmation {
                 "the wait that was given up was released, and its barrier has been deleted since");
     }
 
+    /** Whether the question failed in a way that says nothing of the lease, which may well be held. */
+    boolean leavesLeaseInDoubt(Result verdict) {
+        return effect == MethodEffect.ACQUIRE
+                && !(call.payload instanceof Chain)
+                && switch (verdict.status()) {
+                    case OK, WAIT_LIMIT, DELETED, FAILED, WRONG_TYPE, NO_NAMESPACE, DROPPED -> false;
+                    default -> true;
+                };
+    }
+
     private Call question(EncodedOperation operation) {
         String object = operation.object;
         if (effect == MethodEffect.ARRIVAL) {

@@ -166,8 +166,14 @@ final class RequestTracker {
     /** The result may be the call's own, if that came first. A named call's withdrawal binds no other run. */
     private void withdrawalAnswered(Call call, Result result) {
         call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
-        boolean unconfirmed = call.request != null && Confirmation.isNeeded(call, result);
-        settle(call, unconfirmed ? new Result(Status.NO_ANSWER, null, "the client was closed") : result);
+        if (call.request != null && Confirmation.isNeeded(call, result)) {
+            fail(call.request, "the client was closed"); // Its caller gets no lease, so closing must see to that.
+        }
+        if (call.stage == Call.Stage.OVER) {
+            closing.answered(call, result);
+        } else {
+            settle(call, result);
+        }
         closing.giveBack();
     }
 
@@ -182,12 +188,20 @@ final class RequestTracker {
 
     private void confirmed(Confirmation confirmation, Result answer) {
         endQuestion(confirmation);
+        Call call = confirmation.call;
+        Request<?> request = call.request;
         Result result = confirmation.verdict(answer);
         if (result == null) {
-            restart(confirmation.call);
+            restart(call);
+        } else if (request != null && confirmation.leavesLeaseInDoubt(result)) {
+            withdraw(request); // As at a deadline, the lease is kept for the caller's repeat, or for closing.
+            if (!call.isNamed()) {
+                settle(call, confirmation.old);
+            }
+            finish(request, null, new OutcomeUnknownException(result.status(), result.message()));
         } else {
-            settle(confirmation.call, result);
-            calls.release(confirmation.call);
+            settle(call, result);
+            calls.release(call);
         }
     }
 
