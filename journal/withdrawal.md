@@ -59,3 +59,21 @@ item would be delivered twice.
 
 A rerun's `reacquire` can be granted just before its withdrawal arrives. `close` said nothing of that permit, and now reports it like any
 named `acquire` that was served. A repeat of the call also waits for the withdrawal's answer, or a late copy could take the lease after its release.
+
+## What the simulator's semaphores found
+
+Short contests for a new semaphore end with a count of its free permits, which only acquires of unknown outcome may lower
+(`PermitLedger`). One long contest would not do: after a few deaths every stray permit has an excuse. 20 of the first 80 seeds failed.
+
+| Fault | Fix |
+|---|---|
+| A lease came for a resumed or named `acquire` as its client closed. The caller was told "unknown", and `close` neither released nor reported it, since the call still had a caller. It was as silent when such a withdrawal got no answer. | The call counts as given up. |
+| The `renew` that confirms a resumed `acquire` was refused for want of room, and the lease was forgotten. | The lease is kept, as at a deadline. |
+| A refused `reacquire` made a named `acquire` "did not happen" while its lease was held. | The same, and the outcome is unknown. |
+| **Open:** a named client's withdrawal leaves no record, so a late copy of the call can run after it. The permits are then held for a rerun, though `close` did not throw. It showed in 2 of 100 seeds, both with faults under way. | None yet, so the ledger does not trust a named client's `close`. |
+
+The last needs the group to tell one run's copies from another's, say by a run's number in the header that the vacated record keeps.
+A relay that drops its own pending copy would only narrow the gap. Remove `isByName` from `PermitLedger.isOpen` to see it.
+
+Bugs planted in the semaphore failed these many of ten seeds: one permit too many 9, lease numbers out of order 9, and a grant to a
+withdrawn wait 4.

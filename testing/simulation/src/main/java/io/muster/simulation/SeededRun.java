@@ -17,6 +17,7 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
 import io.muster.simulation.workload.Crowds;
+import io.muster.simulation.workload.PermitContests;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.ShortNamespace;
@@ -41,8 +42,12 @@ public final class SeededRun {
     /** Several times the most that a sound run has been seen to take. A run that does not end would fill the heap. */
     private static final long MOST_EVENTS = 20_000_000;
 
+    /** Chosen so that the seeds that had once failed by then draw no semaphores, and tell the stories that they did. */
+    private static final long PERMITS_SALT = 712L << 32;
+
     private final World world;
     private final Dice dice;
+    private final Dice permitsDice;
     private final Setup setup;
     private final boolean shortOfMemory;
     private final Cluster cluster;
@@ -60,6 +65,7 @@ public final class SeededRun {
     private SeededRun(World world, long seed) {
         this.world = world;
         this.dice = world.newDice();
+        permitsDice = new Dice(seed + PERMITS_SALT);
         setup = Setup.draw(dice);
         Dice memoryDice = new Dice(~seed);
         shortOfMemory = memoryDice.chance(0.15);
@@ -205,6 +211,9 @@ public final class SeededRun {
         }
         if (dice.chance(0.3)) {
             workloads.add(new Crowds(cluster));
+        }
+        if (permitsDice.chance(0.25)) {
+            workloads.add(new PermitContests(cluster, permitsDice));
         }
     }
 

@@ -97,6 +97,9 @@ class SeedsTest {
                 "chain broken",
                 "crowd released",
                 "chains run again",
+                "permits counted exactly",
+                "semaphore's ACQUIRE WITHDRAWN at close",
+                "semaphore's ACQUIRE OK in a rerun",
                 "type deployed",
                 "backup's snapshot opened",
                 "training run completed"));

@@ -41,6 +41,7 @@ public final class SimulatedClient {
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private int unanswered;
+    private boolean warnedByClose;
 
     SimulatedClient(Cluster cluster, String label, Muster.Builder builder, @Nullable Namespace namespace) {
         this.cluster = cluster;
@@ -70,6 +71,11 @@ public final class SimulatedClient {
 
     public boolean awaitsAnswers() {
         return process.isAlive() && unanswered > 0;
+    }
+
+    /** A simulated {@code close} cannot block, so it reports what it would have thrown. */
+    public boolean wasWarnedByClose() {
+        return warnedByClose;
     }
 
     /** Dies as a process does: its connection closes after what it had written. */
@@ -274,6 +280,12 @@ public final class SimulatedClient {
             sockets.removeIf(ClientSocket::isClosed);
             sockets.add(socket);
             return socket;
+        }
+
+        @Override
+        public void report(MusterException failure) {
+            world.note(process, failure);
+            warnedByClose = true;
         }
 
         @Override

@@ -3,6 +3,7 @@ package io.muster.tools.faults;
 import static io.muster.tools.faults.Trial.OPERATIONS;
 import static io.muster.tools.faults.Trial.PROGRESS;
 
+import io.muster.faults.load.PermitLoad;
 import io.muster.faults.load.TrainingLoad;
 import io.muster.faults.load.WorkerRun;
 import java.io.IOException;
@@ -120,6 +121,23 @@ final class ProcessFaults {
     static void random(Trial trial) throws IOException, InterruptedException {
         trial.underProbes();
         trial.underMixedLoad();
+        strikeAtRandom(trial);
+    }
+
+    static void permits(Trial trial) throws IOException, InterruptedException {
+        PermitLoad load =
+                trial.under(new PermitLoad(() -> trial.rig.client().namespace(trial.namespace), trial.dice.split()));
+        trial.underMixedLoad();
+        strikeAtRandom(trial);
+        trial.finishLoads();
+        trial.note("P1 P3", "a semaphore's permits are held as its users were told", load.violations());
+        long exact = load.timesSeen("permits counted exactly");
+        trial.expect(PROGRESS, "some semaphores end with no outcome unknown", exact > 0);
+        trial.figure("semaphores_exact", exact);
+        trial.figure("semaphores_in_doubt", load.timesSeen("permits counted with some in doubt"));
+    }
+
+    private static void strikeAtRandom(Trial trial) throws IOException, InterruptedException {
         for (int i = 0; i < 5 * trial.size.repeats(); i++) {
             NodeMachine victim = trial.dice.pick(trial.rig.machines());
             NodeMachine other = trial.dice.pick(trial.rig.othersThan(victim));

@@ -29,6 +29,7 @@ enum Scenario {
     LARGEST_CALLS(THREE_NODES.withHeapMib(512), 6, Overload::largestCalls),
     CONNECTION_STORM(THREE_NODES, 6, Overload::connectionStorm),
     RANDOM(THREE_PROXIED.withNodes(5), 3, ProcessFaults::random),
+    PERMITS(THREE_PROXIED, 3, ProcessFaults::permits),
     BARRIER_WAITING(THREE_NODES, 2, trial -> FullSize.primaryDiesUnderWaiters(trial, false)),
     BARRIER_SHARED_HOME(THREE_NODES, 2, trial -> FullSize.primaryDiesUnderWaiters(trial, true)),
     BARRIER_LAST_ARRIVAL(THREE_NODES, 2, FullSize::primaryDiesAtLastArrival),

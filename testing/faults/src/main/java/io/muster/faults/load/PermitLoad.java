@@ -1,0 +1,165 @@
+package io.muster.faults.load;
+
+import io.muster.client.Muster;
+import io.muster.client.MusterException;
+import io.muster.client.OutcomeUnknownException;
+import io.muster.faults.record.Recorder;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.model.ModelResult;
+import io.muster.simulation.workload.PermitContest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the simulator's {@link PermitContest} on a real cluster, several times a second. */
+public final class PermitLoad implements Load, PermitContest.Host {
+    /** Also how long {@code close} tries. */
+    private static final Duration DEADLINE = Duration.ofSeconds(5);
+
+    private final Supplier<Muster.Builder> clients;
+    private final Dice dice;
+    private final User auditor;
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().factory());
+    private final List<PermitContest> contests = new ArrayList<>();
+    private final Queue<String> violations = new ConcurrentLinkedQueue<>();
+    private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+    private final CountDownLatch finished = new CountDownLatch(1);
+    private volatile boolean finishing;
+
+    public PermitLoad(Supplier<Muster.Builder> clients, Dice dice) {
+        this.clients = clients;
+        this.dice = dice;
+        auditor = new User(clients.get().deadline(Recorder.DEADLINE).build());
+        after(0, this::startNext);
+    }
+
+    private void startNext() {
+        if (!finishing) {
+            contests.add(new PermitContest(this, auditor, "permits-" + contests.size(), dice.split()));
+            after(dice.nextLong(300), this::startNext);
+        } else if (contests.stream().allMatch(PermitContest::isOver)) {
+            judge(0);
+        } else {
+            after(100, this::startNext);
+        }
+    }
+
+    private void judge(int index) {
+        if (index == contests.size()) {
+            finished.countDown();
+            return;
+        }
+        contests.get(index).judge(found -> {
+            violations.addAll(found);
+            judge(index + 1);
+        });
+    }
+
+    @Override
+    public void finish() throws InterruptedException {
+        finishing = true;
+        if (!finished.await(2 * Recorder.DEADLINE.toSeconds(), TimeUnit.SECONDS)) {
+            violations.add("the contests for permits did not end");
+        }
+        thread.shutdownNow();
+        auditor.muster.close();
+    }
+
+    /** Complete once it has finished. */
+    public List<String> violations() {
+        return List.copyOf(violations);
+    }
+
+    public long timesSeen(String event) {
+        return counts.getOrDefault(event, 0L);
+    }
+
+    @Override
+    public PermitContest.Client connect(@Nullable String clientName) {
+        Muster.Builder builder = clients.get().deadline(DEADLINE);
+        return new User((clientName == null ? builder : builder.clientName(clientName)).build());
+    }
+
+    @Override
+    public void after(long millis, Runnable work) {
+        Runnable guarded = () -> {
+            try {
+                work.run();
+            } catch (RuntimeException e) {
+                violations.add(e.toString());
+                finished.countDown();
+            }
+        };
+        var unused = thread.schedule(guarded, millis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void count(String event) {
+        counts.merge(event, 1L, Long::sum);
+    }
+
+    private final class User implements PermitContest.Client {
+        private final Muster muster;
+        private int unanswered;
+
+        User(Muster muster) {
+            this.muster = muster;
+        }
+
+        @Override
+        public Muster muster() {
+            return muster;
+        }
+
+        @Override
+        public void follow(CompletableFuture<?> call, Consumer<ModelResult> next) {
+            unanswered++;
+            var unused = call.whenComplete((value, failure) -> after(0, () -> {
+                unanswered--;
+                Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                next.accept(cause == null ? ModelResult.ok(value) : ModelResult.of((MusterException) cause, false));
+            }));
+        }
+
+        @Override
+        public void close(Consumer<Boolean> next) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    muster.close();
+                    onceAnswered(() -> next.accept(true));
+                } catch (OutcomeUnknownException _) {
+                    onceAnswered(() -> next.accept(false));
+                }
+            });
+        }
+
+        private void onceAnswered(Runnable work) {
+            after(1, () -> {
+                if (unanswered == 0) {
+                    work.run();
+                } else {
+                    onceAnswered(work);
+                }
+            });
+        }
+
+        @Override
+        public boolean kill() {
+            return false;
+        }
+    }
+}

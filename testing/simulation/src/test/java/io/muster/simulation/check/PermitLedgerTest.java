@@ -1,0 +1,80 @@
+package io.muster.simulation.check;
+
+import static io.muster.simulation.check.PermitLedger.Kind.ACQUIRE;
+import static io.muster.simulation.check.PermitLedger.Kind.RELEASE;
+import static io.muster.simulation.check.PermitLedger.Kind.RENEW;
+import static io.muster.simulation.model.ModelResult.NO_ANSWER;
+import static io.muster.simulation.model.ModelResult.error;
+import static io.muster.simulation.model.ModelResult.ok;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.check.PermitLedger.Claim;
+import io.muster.simulation.check.PermitLedger.Kind;
+import io.muster.simulation.model.ModelResult;
+import org.junit.jupiter.api.Test;
+
+class PermitLedgerTest {
+    private static final Claim ADA = new Claim("ada", 1, true, false);
+    private static final Claim BOB = new Claim("bob", 1, true, false);
+    private static final Claim BRIEF = new Claim("brief", 1, false, false);
+
+    private long ticks;
+    private final PermitLedger ledger = new PermitLedger(1, () -> ticks++);
+
+    private void call(Claim claim, Kind kind, ModelResult result) {
+        ledger.sent(claim.label(), claim, kind).answered(result);
+    }
+
+    private void assertFound(long free, String what) {
+        assertThat(ledger.violations(free)).singleElement().asString().contains(what);
+    }
+
+    @Test
+    void twoMayHoldOnePermitInTurnOnlyIfTheFirstLeaseCanHaveLapsed() {
+        call(BRIEF, ACQUIRE, ok(1));
+        call(ADA, ACQUIRE, ok(2));
+        assertThat(ledger.violations(1)).isEmpty();
+        call(BRIEF, RENEW, ok(true));
+        assertFound(1, "held at once");
+    }
+
+    @Test
+    void leaseNumbersRise() {
+        call(ADA, ACQUIRE, ok(2));
+        call(ADA, RELEASE, ok(true));
+        call(BOB, ACQUIRE, ok(1));
+        assertFound(1, "numbers fell");
+    }
+
+    @Test
+    void anAcquireThatDidNotHappenHoldsNothing() {
+        call(ADA, ACQUIRE, NO_ANSWER);
+        assertThat(ledger.violations(0)).isEmpty();
+        call(ADA, ACQUIRE, error(Status.WAIT_LIMIT));
+        assertFound(0, "free at the end");
+    }
+
+    @Test
+    void aClientThatClosedWithoutAWarningHoldsNothing() {
+        call(ADA, ACQUIRE, NO_ANSWER);
+        ledger.closedCleanly("ada");
+        assertFound(0, "free at the end");
+    }
+
+    @Test
+    void aReleaseThatDidNotHappenFreesNothing() {
+        call(ADA, ACQUIRE, ok(1));
+        call(ADA, RELEASE, error(Status.NOT_SENT));
+        call(ADA, RELEASE, ok(false));
+        assertFound(1, "lost");
+    }
+
+    @Test
+    void aReleasedLeaseStaysReleased() {
+        call(ADA, ACQUIRE, ok(1));
+        call(ADA, RELEASE, ok(true));
+        call(ADA, RENEW, ok(true));
+        assertFound(1, "after its release");
+    }
+}
