@@ -80,6 +80,11 @@ A pending call had 34 fields. It is now a `ClientCall`, a `ClientChain` or a `Pe
 objects of both kinds, so no call pays for a pointer or an allocation. `Session` stays whole for that reason: its replies in an object of their own would
 be one more cache miss for each of 6,000 connections.
 
+These changes alone were timed alternately with the commit before them. `hot` did 379, 413 and 418 thousand calls a second, against 364, 383 and 396.
+A round of 4 KiB on the same nodes, with only 4 s of warm-up, took 117, 109 and 80 ms, against 90, 94 and 71. After 20 s, with 1,500 workers on a shared
+machine, six runs each had medians of 55 ms (50-79) and 53 (51-58), and the same CPU time. Our untested guess for the first is that the call path is compiled again when
+the first chain's class is loaded.
+
 A pool must count only what its line waits for. The Redis port admitted commands by a count that included unread replies, so one slow
 reader stopped every `SET` of 20 KB on its node. Commands now have a pool of their own. On both ports, the last eighth of the room for replies
 is closed to slow readers.

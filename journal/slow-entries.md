@@ -54,7 +54,7 @@ Cold code needs about 100 ms for one such call or entry, while the compiler comp
   node thread waited for it at the next entry. Small entries also made the measurement fade. Now 128 KiB counts as slow until an entry that large has been fast.
 
 With one shared core for each node, one run each, the longest stall fell from 631 ms to under 300. With all three nodes on one shared core and 150 calls,
-nothing was gained: 50 and 55 elections before, 46 twice with the first change, and 52 with both. 10 and 131 calls went unanswered before, and 82 to 98 after. One call can still outlast
+nothing was gained: 50 and 55 elections before, 46 twice with the first change, and 52 and 22 with both. 10 and 131 calls went unanswered before, and 74 to 98 after. Most stalls there are in allocating the arrays of all the frames that have been granted. One call can still outlast
 the timeout on a tenth of a core, as can [touching new memory](large-calls.md#a-cold-node) for frames of 12 MB.
 
 ## Left undone

@@ -48,6 +48,6 @@ final class RelayShares {
 
     /** Whether calls that park should make way at once. A line forms only when this holds. */
     boolean isCrowded() {
-        return common.isAbove(Fill.QUARTER) || reserve.isAbove(Fill.QUARTER) || bulk.isAbove(Fill.QUARTER);
+        return common.isAbove(Fill.QUARTER) || reserve.isAbove(Fill.HALF) || bulk.isAbove(Fill.QUARTER);
     }
 }
