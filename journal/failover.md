@@ -181,11 +181,15 @@ which have never been hot. So little is left for the backlog: after a silence it
 of its 16 cores compiling. The next ideas are to run those two paths at the start, and for a client to shake hands with another node as soon as a ping is
 late, while the survivors still have time.
 
+A traced rolling restart had peaks of 101 to 125 ms, at the first hand-over and when a fresh node took its groups back. A drain had one of 143 ms, amid
+pauses of 20 to 30 ms on the nodes that sent snapshots. Cold code and pauses remain the things to remove.
+
 ## Tasks
 
 A kill in `bench tasks` with merges of 32 KiB gave rounds of 1,320, 1,311 and 1,052 ms, among others of about 270, on a busy machine. Batches that share a piece
 waited a whole second for the dead node's. They now wait as long as their tasks have taken, from 250 ms to that second, and others apply a dead node's
-committed batch after 200 ms instead of 500. A round of 3.7 s had been reported, which eight kills did not repeat.
+committed batch after 200 ms instead of 500. The kills were not repeated after this change.
+A round of 3.7 s had been reported, which none of eight kills before it showed.
 
 ## Stalls and cuts, on real sockets
 

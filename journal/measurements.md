@@ -37,7 +37,23 @@ violation. Every run with a fault had four elections, and the others had none. T
 | | p99.9 | 34.7, 26.7, 23.8 | 28.6, 19.7, 25.4 |
 | `none hot --seconds 3` | Thousand calls a second | 508, 516, 553 | 563, 523, 516 |
 
-Under both faults, every run's worst wait is longer than any of the release's. These runs do not show the cause.
+Under both faults, every run's worst wait was longer than any of the release's. [The causes](failover.md#slower-than-442e9e6-and-why) were
+then found, and the faults were run again at about 5c0710da, with `--seconds 3` and `7`. No call failed, and each run had four elections.
+
+| Fault | Figure | Muster | The release |
+|---|---|---|---|
+| `kill` | Worst wait | 184.1, 137.0, 187.0 | 318.0, 153.1, 288.3 |
+| | p99 | 66.6, 48.4, 65.1 | 182.9, 69.8, 108.6 |
+| `silence` | Worst wait | 584.2, 490.0, 524.0 | 784.4, 636.9, 647.7 |
+| | p99 | 328.2, 280.3, 289.8 | 369.4, 333.8, 342.5 |
+
+The host withheld about one core during the release's first two runs, and a tenth of that otherwise. The ranges of the kills overlap, and the release's
+median was 207 in the first sitting, so they show that the regression is gone, and not that a kill is now quicker.
+
+Under the same load, `roll` had a worst wait of 62 ms at that commit. At about 97d66dd1, with tracing, it had 126 ms, and `resize` 144.
+`bench/crowd --cpus 0-3/4-7/8-11` gave 0.338 cores on the nodes and 0.335 in the workers. No call failed in any of them.
+
+`mix` at 300,000/s was not run against the release again. Its highest rate within 10 ms, and nodes of 8 cores against 4, were not measured.
 
 ### Tasks against a barrier
 

@@ -142,6 +142,10 @@ with its sockets closed, and any new call, are as quick as before. A relay whose
 Waking a thread cost about 140 µs on that machine, so the nodes' fixed wake-ups weigh more there than on a quiet one. The aim of a fifth is not shown
 for the nodes. What is left on them: the node thread's 100 ticks a second, which keep a failover quick, and the compiling of those cold paths.
 
+On a quiet machine, 3,000 workers later cost the nodes 0.34 cores and themselves 0.34. On a busy one, the nodes' 0.44 were 0.19 in the relays, for 1,760 pings a second,
+0.15 in the node threads, 0.07 in the compilers and 0.04 in the logs. Waiting calls are sent again every 8 s and their routes are checked, which keeps the nodes from resting. Rest
+would save most of the last three, but lengthens a failover by 200 ms, so it was left.
+
 The 6,000 TLS connections, opened at once by 60 Python processes, had their first results after 11.2 s, and 8.5 s on the released build. They cost fresh
 nodes 50 and 46 processor seconds, compiling included. Nothing was changed for that.
 
