@@ -70,10 +70,11 @@ Short contests for a new semaphore end with a count of its free permits, which o
 | A lease came for a resumed or named `acquire` as its client closed. The caller was told "unknown", and `close` neither released nor reported it, since the call still had a caller. It was as silent when such a withdrawal got no answer. | The call counts as given up. |
 | The `renew` that confirms a resumed `acquire` was refused for want of room, and the lease was forgotten. | The lease is kept, as at a deadline. |
 | A refused `reacquire` made a named `acquire` "did not happen" while its lease was held. | The same, and the outcome is unknown. |
-| **Open:** a named client's withdrawal leaves no record, so a late copy of the call can run after it. The permits are then held for a rerun, though `close` did not throw. It showed in 2 of 100 seeds, both with faults under way. | None yet, so the ledger does not trust a named client's `close`. |
+| A named client's withdrawal bound no copy, so a late one could run after it. The permits were then held for a rerun, though `close` did not throw. It showed in 2 of 100 seeds, both with faults under way. | The call carries the number of its attempt, which the vacated record keeps. |
 
-The last needs the group to tell one run's copies from another's, say by a run's number in the header that the vacated record keeps.
-A relay that drops its own pending copy would only narrow the gap. Remove `isByName` from `PermitLedger.isOpen` to see it.
+A relay that drops its own pending copy would only have narrowed that gap. One random number for each call would forget an attempt once a second
+had been withdrawn, so a client counts up, and a record binds the 256 numbers up to its own. A rerun that falls among them by chance is told
+`WITHDRAWN`, and asks again with its next number. The number fits in the record's packed result, so snapshots did not change.
 
 Bugs planted in the semaphore failed these many of ten seeds: one permit too many 9, lease numbers out of order 9, and a grant to a
 withdrawn wait 4.

@@ -62,6 +62,7 @@ class Call:
     retry = False
     id: GeneratedId | None = None
     stamp = 0
+    #: For a named call, the number of its attempt.
     nonce = b""
     #: In program order: where the call, or each of its chain that was still to be made, stands.
     positions: tuple[bytes, ...] = ()
@@ -104,6 +105,10 @@ class Call:
     def may_take(self) -> bool:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
         return self.may_have_happened() and any(map(takes, self._remaining()))
+
+    def needs_attempt(self) -> bool:
+        """Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to."""
+        return not self.nonce and self.is_named() and any(map(takes, self._remaining()))
 
     def is_bulk(self) -> bool:
         return (sum(map(len, self._remaining())) if self.links else len(self.operation)) >= frames.BULK_BYTES
@@ -153,8 +158,8 @@ class Call:
         if self.wait_limit_at != NEVER and self.identity != "none":
             limit = math.ceil(max(0.0, self.wait_limit_at - now) * 1000)
         if self.id is not None:
-            flags = frames.GENERATED | frames.NONCE
-            identity = frames.numbered(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp) + self.nonce
+            flags = frames.GENERATED
+            identity = frames.numbered(self.id.encoded, self.sequence, self.id.floor) + varint(self.stamp)
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
         elif self.positions:
@@ -163,6 +168,8 @@ class Call:
             flags, identity = frames.STEP, client_name + self.step
         else:
             flags, identity = frames.NAMED, frames.numbered(client_name, self.sequence, 0)
+        if self.nonce:
+            flags, identity = flags | frames.NONCE, identity + self.nonce
         if self.retry:
             flags |= frames.RETRY | (frames.WITHDRAW if self.withdrawing else 0)
         namespace = frames.DEFAULT_NAMESPACE if self.system else namespace

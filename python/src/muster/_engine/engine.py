@@ -44,6 +44,7 @@ class Engine:
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
+        self._last_attempt = 0
         self._renewal = Renewal()
         self._receipts = Receipts(self.calls)
         self._closing = self.tracker.closing
@@ -200,6 +201,9 @@ class Engine:
                     call.id, call.sequence, call.nonce = current_id, current_id.take(), nonce(now)
                 if self._renewal.is_due(current_id, now):
                     self.home.renew(channel, now)
+            elif call.needs_attempt():
+                self._last_attempt = (self._last_attempt or int.from_bytes(nonce(now), "little")) + 1 & 0xFFFFFFFF
+                call.nonce = self._last_attempt.to_bytes(4, "little")
             if not queued:
                 channel.give_up_room()
             self.calls.sent(call)

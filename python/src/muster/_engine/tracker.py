@@ -63,6 +63,8 @@ class RequestTracker:
         if call.withdrawing:
             self._withdrawal_answered(call, result)
         elif result.status and call.is_named() and self._must_ask_again(call, result):
+            if result.status is Status.WITHDRAWN:
+                call.nonce = b""  # Its copies so far are bound by a withdrawal.
             self._calls.hold(call)
             self._calls.release(call)
         elif call.confirms is not None:

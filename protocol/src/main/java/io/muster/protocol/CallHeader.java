@@ -34,7 +34,10 @@ public final class CallHeader {
     /** This copy takes the call back, unless it has ended: it never runs, and a parked one stops waiting. */
     public static final int WITHDRAW = 16;
 
-    /** A generated identity ends with four bytes that tell apart the calls of clones that share its id. */
+    /**
+     * The identity ends with four bytes. In a generated one they tell apart the calls of clones that share its id. In a named
+     * one they number the client's attempts, so that a withdrawal binds the late copies of its own and no rerun's.
+     */
     public static final int NONCE = 64;
 
     public static final long DEFAULT_NAMESPACE = 0;

@@ -143,13 +143,17 @@ public final class CallView {
         }
         if (kind == CallHeader.STEP) {
             step.readName("a step key");
-            return;
+        } else {
+            readNumbers();
         }
+        nonce = (flags & CallHeader.NONCE) == 0 ? 0 : in.i32();
+    }
+
+    private void readNumbers() {
         sequence = in.varint();
         floor = sequence - in.varint();
         if (kind == CallHeader.GENERATED) {
             stamp = in.varint();
-            nonce = (flags & CallHeader.NONCE) == 0 ? 0 : in.i32();
         } else if (kind == CallHeader.POSITIONAL) {
             readPosition();
         }
@@ -231,6 +235,15 @@ public final class CallView {
     }
 
     public int nonce() {
+        return kind == CallHeader.GENERATED ? nonce : 0;
+    }
+
+    /** Whether it is a named call that says which {@link #attempt} of its client it belongs to. */
+    public boolean hasAttempt() {
+        return kind > CallHeader.GENERATED && (flags & CallHeader.NONCE) != 0;
+    }
+
+    public int attempt() {
         return nonce;
     }
 

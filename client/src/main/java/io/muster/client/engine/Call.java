@@ -75,6 +75,7 @@ final class Call {
     long sequence;
     private long stamp;
     private int nonce;
+    private boolean hasAttempt;
 
     /** In program order: where the call, or each of its chain that was still to be made, stands. */
     List<Position> positions = List.of();
@@ -191,19 +192,32 @@ final class Call {
         stamp = clusterTime;
     }
 
+    /** Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to. */
+    boolean needsAttempt() {
+        return isNamed() && !hasAttempt && payload.remaining().stream().anyMatch(EncodedOperation::takes);
+    }
+
+    void beginAttempt(int number) {
+        hasAttempt = true;
+        nonce = number;
+    }
+
+    /** Its copies so far are bound by a withdrawal. */
+    void endAttempt() {
+        hasAttempt = false;
+    }
+
     OutgoingFrame frame(long namespace, ProgramOrder program, long now) {
         return payload.frame(this, system ? CallHeader.DEFAULT_NAMESPACE : namespace, program, now);
     }
 
     void writeHeader(ByteWriter out, long namespace, ProgramOrder program, int placeInChain, long now) {
-        int flags = flags();
+        int flags = flags() | (id != null || hasAttempt ? CallHeader.NONCE : 0);
         long limit = limitMillis(now);
         if (identity == Identity.NONE) {
             CallHeader.unrecorded(out, flags, namespace);
         } else if (id != null) {
-            CallHeader.generated(
-                    out, flags | CallHeader.NONCE, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
-            out.i32(nonce);
+            CallHeader.generated(out, flags, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
         } else if (identity == Identity.PROGRAM_ORDER) {
             Position position = positions.get(placeInChain - (payload.length() - positions.size()));
             CallHeader.positional(out, flags, namespace, limit, program.name(), position);
@@ -211,6 +225,9 @@ final class Call {
             CallHeader.step(out, flags, namespace, limit, program.name(), step);
         } else {
             CallHeader.named(out, flags, namespace, limit, program.name(), sequence, 0);
+        }
+        if ((flags & CallHeader.NONCE) != 0) {
+            out.i32(nonce);
         }
     }
 

@@ -49,6 +49,7 @@ public final class Engine {
     private @Nullable Channel sendingOn;
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
+    private int lastAttempt;
     private long tickAt = NEVER;
     private @Nullable CompletableFuture<@Nullable MusterException> closed;
     private @Nullable MusterException leftOver;
@@ -400,6 +401,10 @@ public final class Engine {
         }
         if (call == calls.nextBulk()) {
             channel.giveUpRoom();
+        }
+        if (call.needsAttempt()) {
+            lastAttempt = lastAttempt == 0 ? environment.nonce() : lastAttempt + 1;
+            call.beginAttempt(lastAttempt);
         }
         Channel way = shortcuts.choose(call, channel, now);
         calls.sent(call);

@@ -59,6 +59,9 @@ final class RequestTracker {
         if (call.withdrawing) {
             withdrawalAnswered(call, result);
         } else if (call.isNamed() && mustAskAgain(call, result)) {
+            if (result.status() == Status.WITHDRAWN) {
+                call.endAttempt();
+            }
             calls.hold(call);
             calls.release(call);
         } else if (call.confirmation != null) {

@@ -54,12 +54,12 @@ final class ExactlyOnce {
         Client client = clients.find(envelope);
         Waiter unwanted = call.isWithdrawal() ? known.waiterOf(client, envelope) : null;
         if (unwanted != null) {
-            withdrawals.withdraw(space, unwanted, replies);
+            withdrawals.withdraw(space, unwanted, call, replies);
         }
         if (known.answerLogged(client, envelope, replies)) {
             return;
         }
-        if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED) {
+        if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED && !call.hasAttempt()) {
             envelope.answer(Withdrawals.VACATED, replies);
             return;
         }
@@ -175,7 +175,7 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
         if (call.isWithdrawal()) {
-            host.complete(Withdrawals.FINAL); // Recorded, in case an earlier copy is still on its way.
+            host.complete(Withdrawals.resultOf(call)); // Recorded, in case an earlier copy is still on its way.
             return true;
         }
         return dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies);

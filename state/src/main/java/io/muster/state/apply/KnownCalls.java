@@ -101,7 +101,7 @@ final class KnownCalls {
 
     /** Whether the record that was just found says that this call was withdrawn, and may run afresh. */
     private boolean isVacatedBy(Envelope envelope) {
-        return Withdrawals.isVacated(record) && envelope.hasFingerprint(record.fingerprint);
+        return Withdrawals.isVacatedFor(record, envelope.call()) && envelope.hasFingerprint(record.fingerprint);
     }
 
     /** The answer to a call that has no record and must not run, or null if it may. */

@@ -13,16 +13,18 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.records.CallRecord;
+import java.util.Arrays;
 
 /**
  * Ends waits that nobody wants any more: their client has said so, or their {@linkplain WaitLeases lease} has lapsed. Only
- * an unnamed client's own word is final. Otherwise the call's record is vacated, and a later copy runs afresh.
+ * an unnamed client's own word is final. Otherwise the call's record is vacated, and a later copy runs afresh, unless it
+ * is of the attempt that was withdrawn or of one shortly before.
  */
 record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     /** The method of {@code $range} that the primary logs: GENERATION KEY NAME WAITERS. */
     static final String LAPSE = "$lapse";
 
-    static final byte[] FINAL = Status.WITHDRAWN.result("its client took the call back");
+    private static final byte[] FINAL = Status.WITHDRAWN.result("its client took the call back");
 
     /** Short enough to lie in the record itself. */
     static final byte[] VACATED = Status.WITHDRAWN.result("");
@@ -30,10 +32,39 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     /** A frozen worker may thaw, and its take can only run again while its group remembers it. */
     private static final long LAPSED_CLIENT_KEPT_MILLIS = 60 * 60 * 1000;
 
+    private static final int ATTEMPT_DIGITS = 4;
+    private static final int DIGIT_BITS = 7;
+
+    /** Another run's numbers begin at random, so they seldom fall so close. If they do, it asks again with the next. */
+    private static final int ATTEMPTS_BOUND = 256;
+
     private static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
 
-    static boolean isVacated(CallRecord record) {
-        return record.form == VACATED.length && record.value == VACATED[0];
+    /** What a withdrawal leaves in its call's record. An attempt's lower 28 bits follow the status, as ASCII. */
+    static byte[] resultOf(CallView withdrawal) {
+        if (!withdrawal.hasAttempt()) {
+            return withdrawal.kind() == CallHeader.GENERATED ? FINAL : VACATED;
+        }
+        byte[] result = Arrays.copyOf(VACATED, 1 + ATTEMPT_DIGITS);
+        for (int digit = 0; digit < ATTEMPT_DIGITS; digit++) {
+            result[1 + digit] = (byte) (withdrawal.attempt() >> (DIGIT_BITS * digit) & Byte.MAX_VALUE);
+        }
+        return result;
+    }
+
+    /** Whether the record is of a withdrawal that lets this copy run afresh. */
+    static boolean isVacatedFor(CallRecord record, CallView copy) {
+        if ((byte) record.value != VACATED[0] || (record.form != 1 && record.form != 1 + ATTEMPT_DIGITS)) {
+            return false;
+        }
+        if (record.form == 1 || !copy.hasAttempt()) {
+            return true;
+        }
+        int withdrawn = 0;
+        for (int digit = 0; digit < ATTEMPT_DIGITS; digit++) {
+            withdrawn |= (byte) (record.value >> (Byte.SIZE * (1 + digit))) << (DIGIT_BITS * digit);
+        }
+        return Math.floorMod(withdrawn - copy.attempt(), 1 << (DIGIT_BITS * ATTEMPT_DIGITS)) >= ATTEMPTS_BOUND;
     }
 
     static boolean isLapse(CallView call) {
@@ -41,10 +72,9 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     }
 
     /** A deployed type may be running its call just now, so that goes on waiting. */
-    void withdraw(NamespaceState space, Waiter waiter, Replies replies) {
+    void withdraw(NamespaceState space, Waiter waiter, CallView withdrawal, Replies replies) {
         if (!(waiter.waits.object.live instanceof LiveObject.Deferring)) {
-            boolean unnamed = waiter.client != null && waiter.client.kind() == CallHeader.GENERATED;
-            end(space, waiter, unnamed ? FINAL : VACATED, replies);
+            end(space, waiter, resultOf(withdrawal), replies);
         }
     }
 

@@ -5,6 +5,7 @@ import static io.muster.state.Caller.named;
 import static io.muster.state.Inbox.WAITING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
@@ -12,6 +13,8 @@ import io.muster.state.Caller;
 import io.muster.state.Replica;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WithdrawalsTest {
     private final Replica group = new Replica();
@@ -55,6 +58,35 @@ class WithdrawalsTest {
         Replica restored = group.restored();
         assertThat(restored.call(first)).isEqualTo("one");
         assertThat(restored.call(first)).isEqualTo("one");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNamedWithdrawalBindsItsOwnAndEarlierAttemptsButNoRerun(boolean wasWaiting) {
+        if (wasWaiting) {
+            group.send(attempt(-1));
+        }
+        assertThat(group.call(withdrawal(attempt(-1)))).isEqualTo(Status.WITHDRAWN);
+        assertThat(group.call(withdrawal(attempt(0)))).isEqualTo(Status.WITHDRAWN);
+        put("item");
+
+        Replica restored = group.restored();
+        assertThat(restored.call(attempt(0))).isEqualTo(Status.WITHDRAWN);
+        assertThat(restored.call(attempt(-1))).isEqualTo(Status.WITHDRAWN);
+        assertThat(restored.call(attempt(1))).isEqualTo("item");
+        assertThat(group.call(attempt(-77_000))).isEqualTo("item");
+    }
+
+    private static CallView attempt(int number) {
+        CallView take = named("w", 1).call("queue", "jobs", "take");
+        int header = take.operationOffset();
+        byte[] bytes = new ByteWriter()
+                .raw(take.bytes(), 0, header)
+                .i32(number)
+                .raw(take.bytes(), header, take.end() - header)
+                .toArray();
+        bytes[0] |= CallHeader.NONCE;
+        return new CallView().wrap(bytes, 0, bytes.length);
     }
 
     @Test

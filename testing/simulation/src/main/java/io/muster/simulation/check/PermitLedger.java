@@ -188,14 +188,11 @@ public final class PermitLedger {
                 .filter(release -> release.isUnknown() || (release.result.isOk() && release.answered > grant.sent));
     }
 
-    /**
-     * Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. A named client's {@code close}
-     * should settle it too, but does not yet: a late copy can follow its withdrawal (journal/withdrawal.md).
-     */
+    /** Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. */
     private boolean isOpen(Entry entry) {
         return entry.kind == Kind.ACQUIRE
                 && entry.isUnknown()
-                && (entry.isByName() || !closedCleanly.contains(entry.client))
+                && !closedCleanly.contains(entry.client)
                 && calls(entry.claim, Kind.ACQUIRE)
                         .noneMatch(repeat ->
                                 repeat.client.equals(entry.client) && repeat.sent > entry.sent && !repeat.isUnknown());
