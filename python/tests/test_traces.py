@@ -70,7 +70,9 @@ def describe(call):
         identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
     elif flags & frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
-        _above_floor, stamp, _nonce = call.varint(), call.varint(), call.raw(4)
+        _above_floor, stamp = call.varint(), call.varint()
+    if flags & frames.NONCE:
+        call.raw(4)
     words = [identity + ("*" if flags & frames.RETRY else ""), call.text(), call.text(), call.text()]
     try:
         while True:

@@ -20,6 +20,8 @@ class Closing:
         self.left_waiting: dict[object, Call] = {}
         #: Each `reacquire` that was withdrawn, which may have been granted first, and the place of its named call.
         self.questions: dict[Call, object] = {}
+        #: Named calls that were given up while the lease in their record, which may still be held, was being confirmed.
+        self._unconfirmed: dict[object, Call] = {}
         self._calls = calls
         self._abandoned = abandoned
         self._deadline = deadline
@@ -34,11 +36,15 @@ class Closing:
         return self._began_at + max(_WITHDRAWAL_LIMIT, self._deadline if self._may_lose_something else 0)
 
     def gave_up(self, call: Call) -> None:
-        """A call that is being confirmed has had its answer. Only its question may still wait."""
-        if call.is_named() and call.question is None and call.may_take():
-            self.left_waiting[_place_of(call)] = call
-        elif call.question is not None and call.question.may_take():
+        """A call that is being confirmed may hold a lease, and its question may take another."""
+        if call.is_named() and call.may_take():
+            (self.left_waiting if call.question is None else self._unconfirmed)[_place_of(call)] = call
+        if call.question is not None and call.question.may_take():
             self.questions[call.question] = _place_of(call)
+
+    def has_loose_calls(self) -> bool:
+        """Whether any call that was given up is yet to be withdrawn or reported."""
+        return bool(self.left_waiting or self._unconfirmed or self.questions)
 
     def is_withdrawing_question_of(self, call: Call) -> bool:
         return any(asked.result is None and place == _place_of(call) for asked, place in self.questions.items())
@@ -69,9 +75,10 @@ class Closing:
     def answered(self, call: Call, result: Result) -> None:
         in_doubt = result.status >= FIRST_UNKNOWN or result.status in (Status.MALFORMED, Status.DENIED)
         if call.request is not None:
-            if (self.left_waiting or self.questions) and call.is_named() and not in_doubt:
+            if self.has_loose_calls() and call.is_named() and not in_doubt:
                 settled = _place_of(call)
                 self.left_waiting.pop(settled, None)
+                self._unconfirmed.pop(settled, None)
                 self.questions = {asked: place for asked, place in self.questions.items() if place != settled}
             if call.withdrawing and in_doubt and result.status is not Status.DROPPED:
                 self._not_withdrawn(call, result.value)
@@ -90,6 +97,8 @@ class Closing:
 
     def failure(self, why: str) -> MusterError | None:
         """What the closer must be told, once nothing more will be sent."""
+        for call in self._unconfirmed.values():
+            self._kept_for_rerun(call)
         for question in self.questions:
             if question.result is not None and not question.result.status:
                 self._kept_for_rerun(question)

@@ -103,7 +103,7 @@ class RequestTracker:
                 self.abandoned.add(call)
         elif resumable and call.may_have_happened():
             self.abandoned.add(call)
-        else:
+        elif not call.withdrawing:  # A withdrawal outlives its caller's deadline, since closing needs its answer.
             self._end(call, None)
 
     def fail(self, request: Request[Any], why: str) -> None:
@@ -145,7 +145,7 @@ class RequestTracker:
         return result.status is Status.WITHDRAWN
 
     def _withdrawal_answered(self, call: Call, result: Result) -> None:
-        """The result may be the call's own, if that came first. A named call's withdrawal binds no other run."""
+        """The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun."""
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
         if call.request is not None and confirmation.is_needed(call, result):
             self.fail(call.request, "the client was closed")  # Its caller gets no lease, so closing must see to that.

@@ -139,7 +139,7 @@ def _withdraw_abandoned_waits() -> None:
     """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
     for driver in list(_drivers):
         engine = driver.engine
-        owes = engine.tracker.abandoned or engine.tracker.closing.left_waiting or engine.tracker.closing.questions
+        owes = engine.tracker.abandoned or engine.tracker.closing.has_loose_calls()
         if driver.pid == os.getpid() and (owes or engine.is_closing() or engine.left_over):
             try:
                 driver.close()

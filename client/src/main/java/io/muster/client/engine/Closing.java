@@ -27,6 +27,9 @@ final class Closing {
     /** Named calls whose callers gave up, and which may still wait in their objects. */
     private final Map<Object, Call> leftWaiting = new LinkedHashMap<>();
 
+    /** Named calls that were given up while the lease in their record, which may still be held, was being confirmed. */
+    private final Map<Object, Call> unconfirmed = new LinkedHashMap<>();
+
     /** Each {@code reacquire} that was withdrawn, which may have been granted first, and the place of its named call. */
     private final Map<Call, Object> questions = new LinkedHashMap<>();
 
@@ -51,11 +54,12 @@ final class Closing {
         return hasBegun() ? beganAt + Math.max(WITHDRAWAL_LIMIT, mayLoseSomething ? deadline : 0) : NEVER;
     }
 
-    /** A call that is being confirmed has had its answer. Only its question may still wait. */
+    /** A call that is being confirmed may hold a lease, and its question may take another. */
     void gaveUp(Call call) {
-        if (call.isNamed() && call.confirmation == null && call.mayTake()) {
-            leftWaiting.put(call.place(), call);
-        } else if (call.confirmation != null && call.confirmation.question.mayTake()) {
+        if (call.isNamed() && call.mayTake()) {
+            (call.confirmation == null ? leftWaiting : unconfirmed).put(call.place(), call);
+        }
+        if (call.confirmation != null && call.confirmation.question.mayTake()) {
             questions.put(call.confirmation.question, call.place());
         }
     }
@@ -103,8 +107,11 @@ final class Closing {
     void answered(Call call, Result result) {
         Status status = result.status();
         if (call.request != null) {
-            if (!(leftWaiting.isEmpty() && questions.isEmpty()) && call.isNamed() && result.settles(call)) {
+            if (!(leftWaiting.isEmpty() && unconfirmed.isEmpty() && questions.isEmpty())
+                    && call.isNamed()
+                    && result.settles(call)) {
                 leftWaiting.remove(call.place());
+                unconfirmed.remove(call.place());
                 questions.values().removeIf(call.place()::equals);
             }
             if (call.withdrawing && status != Status.DROPPED && leavesDoubt(result)) {
@@ -124,6 +131,7 @@ final class Closing {
     /** What the closer must be told, once nothing more will be sent. */
     @Nullable
     MusterException failure(String why) {
+        unconfirmed.values().forEach(this::keptForRerun);
         for (Call question : questions.keySet()) {
             if (question.result != null && question.result.status() == Status.OK) {
                 keptForRerun(question);

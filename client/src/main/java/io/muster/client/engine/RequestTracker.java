@@ -101,7 +101,7 @@ final class RequestTracker {
         }
         if (resumable && call.mayHaveHappened()) {
             abandoned.add(call);
-        } else {
+        } else if (!call.withdrawing) { // A withdrawal outlives its caller's deadline, since closing needs its answer.
             end(call, null);
         }
         return true;
@@ -166,7 +166,7 @@ final class RequestTracker {
                 || (result.status() == Status.CONFIRM && closing.isWithdrawingQuestionOf(call));
     }
 
-    /** The result may be the call's own, if that came first. A named call's withdrawal binds no other run. */
+    /** The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun. */
     private void withdrawalAnswered(Call call, Result result) {
         call.inDoubt |= call.isNamed() && result.status() == Status.WITHDRAWN;
         if (call.request != null && Confirmation.isNeeded(call, result)) {
