@@ -129,4 +129,5 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 | 61000446, and one in 250 | The allreduce's model lacked what it does when short of room: it forgets old totals, and a call whose reply was lost may have failed its round. Both are allowed only once some group's room has run short. |
 | 61010710, 7700005 | The simulator's: a founder with no identity ignored its `--join`, which the server does not. |
 | 61058693 | A folder was rolled back, and only a node with no replicas had met its later self. Its partners accepted it, and the refusal came after a reboot, when a second disk was old. The cluster rightly refused calls. The simulator now counts such a folder as harmed until it has started over, unless its node was removed (61213884). |
+| 61312019, 61336502 | The search ran out of room among some 40 refusals by a full allreduce, each of which might have failed its round at any later time. It now first tries each only until its answer. Allowing one unknown call in a row did not help. |
 | 70004797 | The simulator's: it judged who held a stuck group by a replica that had missed the group's move. It now asks the map too. |

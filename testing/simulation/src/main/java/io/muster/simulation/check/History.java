@@ -145,15 +145,15 @@ public final class History {
                 || attempts.stream().allMatch(attempt -> attempt.ended(Status.NOT_SENT))) {
             return List.of();
         }
-        List<ModelRequest> effects = new ArrayList<>();
-        effects.add(ModelRequest.of(first.request().type(), first.request().name(), "forget"));
-        if (attempts.getLast().ended(Status.FULL) || (call != null && call.isUnknown())) {
-            effects.add(first.request().noticeOfRefusal());
-        }
         long from = Math.max(first.sent(), roomRanShortAt);
-        return effects.stream()
-                .map(effect -> Exchange.unanswered(first.caller(), null, effect, from))
-                .toList();
+        ModelRequest forget =
+                ModelRequest.of(first.request().type(), first.request().name(), "forget");
+        Exchange forgetting = Exchange.unanswered(first.caller(), null, forget, from);
+        Exchange refusal = forgetting.asking(first.request().noticeOfRefusal());
+        if (attempts.getLast().ended(Status.FULL)) {
+            return List.of(forgetting, refusal.during(from, attempts.getLast().answered()));
+        }
+        return call != null && call.isUnknown() ? List.of(forgetting, refusal) : List.of(forgetting);
     }
 
     /** The last instant at which the namespace can have ended. If any instant explains the history, this one does. */

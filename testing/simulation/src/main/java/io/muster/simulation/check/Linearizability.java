@@ -43,16 +43,19 @@ final class Linearizability {
     /**
      * One way to search. Calls mostly take effect in the order of their answers, and otherwise of their sending.
      *
+     * @param promptly whether a call of unknown outcome that has an end, such as a refusal, is tried only until then
      * @param detourLimit how many calls of unknown outcome may be placed in a row; few are almost always enough
      */
-    private record Strategy(boolean bySending, int detourLimit, int maxPositions) {}
+    private record Strategy(boolean bySending, boolean promptly, int detourLimit, int maxPositions) {}
 
     private static final List<Strategy> STRATEGIES = List.of(
-            new Strategy(false, 2, MAX_POSITIONS / 100),
-            new Strategy(true, 2, MAX_POSITIONS / 100),
-            new Strategy(false, 2, MAX_POSITIONS),
-            new Strategy(false, 4, MAX_POSITIONS),
-            new Strategy(false, Integer.MAX_VALUE, MAX_POSITIONS));
+            new Strategy(false, false, 2, MAX_POSITIONS / 100),
+            new Strategy(true, true, 2, MAX_POSITIONS / 100),
+            new Strategy(false, true, 2, MAX_POSITIONS / 4),
+            new Strategy(false, true, 4, MAX_POSITIONS / 4),
+            new Strategy(false, false, 2, MAX_POSITIONS),
+            new Strategy(false, false, 4, MAX_POSITIONS),
+            new Strategy(false, false, Integer.MAX_VALUE, MAX_POSITIONS));
 
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
     private final List<Exchange> calls;
@@ -80,7 +83,7 @@ final class Linearizability {
                         kept.accept(call.asking(request));
                     }
                 })
-                .sorted(comparingLong(Exchange::answered))
+                .sorted(comparing(Exchange::isUnknown).thenComparingLong(Exchange::answered))
                 .toList();
         Queue<Integer> unsent =
                 new PriorityQueue<>(comparingLong(call -> calls.get(call).sent()));
@@ -97,6 +100,7 @@ final class Linearizability {
         }
         Map<ModelRequest, Integer> latest = new HashMap<>();
         IntStream.range(overlapping.size(), calls.size())
+                .filter(call -> calls.get(call).answered() == Exchange.NEVER)
                 .boxed()
                 .sorted(comparingLong(call -> calls.get(call).sent()))
                 .forEach(call -> {
@@ -131,10 +135,11 @@ final class Linearizability {
     private final class Search {
         final Strategy strategy;
         final List<int[]> movesByFirstOpen;
+        final List<BitSet> overdueByFirstOpen = new ArrayList<>();
         final Visited visited = new Visited();
         final Deque<Fork> path = new ArrayDeque<>();
         Position furthest;
-        boolean isExhaustive = true;
+        boolean isExhaustive;
         int positions;
 
         Search(Position start, Strategy strategy) {
@@ -144,6 +149,18 @@ final class Linearizability {
                             .map(Linearizability.this::inOrderOfSending)
                             .toList()
                     : overlapping;
+            isExhaustive = !strategy.promptly;
+            long latestSent = Long.MIN_VALUE;
+            for (int firstOpen = 0; firstOpen <= overlapping.size(); firstOpen++) {
+                BitSet overdue = new BitSet();
+                for (int call = overlapping.size(); strategy.promptly && call < calls.size(); call++) {
+                    overdue.set(call, calls.get(call).answered() < latestSent);
+                }
+                overdueByFirstOpen.add(overdue);
+                if (firstOpen < overlapping.size()) {
+                    latestSent = Math.max(latestSent, calls.get(firstOpen).sent());
+                }
+            }
             furthest = start;
             path.add(new Fork(start));
         }
@@ -167,6 +184,18 @@ final class Linearizability {
             return false;
         }
 
+        private BitSet overdueAt(Position position) {
+            return overdueByFirstOpen.get(Math.min(position.firstOpen(), overlapping.size()));
+        }
+
+        /** It no longer matters which of them were used. */
+        private Position withoutOverdue(Position position) {
+            BitSet overdue = overdueAt(position);
+            return overdue.isEmpty()
+                    ? position
+                    : new Position(position.state, without(position.begun, overdue), without(position.ended, overdue));
+        }
+
         private void tryNextMove(Fork fork) {
             int[] moves = movesByFirstOpen.get(fork.position.firstOpen());
             if (fork.tried == moves.length) {
@@ -176,7 +205,7 @@ final class Linearizability {
             }
             Detour detour = fork.detours.element();
             int call = moves[fork.tried++];
-            Position next = step(detour.end, call);
+            Position next = overdueAt(fork.position).get(call) ? null : step(detour.end, call);
             if (next == null) {
                 return;
             }
@@ -192,7 +221,7 @@ final class Linearizability {
             if (detour.steps.isEmpty() && calls.get(call).request().isRead()) {
                 fork.detours.clear(); // A read that fits here changes nothing, so putting it off can't help.
             }
-            if (!canPutOffPart(fork.position, detour, call, next) && visited.add(next)) {
+            if (!canPutOffPart(fork.position, detour, call, next) && visited.add(withoutOverdue(next))) {
                 positions++;
                 path.addLast(new Fork(next));
             }

@@ -137,6 +137,16 @@ class HistoryTest {
     }
 
     @Test
+    void aRefusalMayFailItsRoundAfterItsAnswerButNoOtherRound() {
+        history.roomRanShort();
+        fail(send(contribution(0, 0, 1)), Status.FULL);
+        call(contribution(1, 0, 2), null);
+        call(contribution(1, 1, 2), null);
+        fail(send(total(0)), Status.ABORTED);
+        isBrokenBy(() -> fail(send(total(1)), Status.ABORTED), "not linearizable");
+    }
+
+    @Test
     void anAllreduceThatIsShortOfRoomKeepsTwoTotals() {
         history.roomRanShort();
         for (int round = 0; round < 3; round++) {
