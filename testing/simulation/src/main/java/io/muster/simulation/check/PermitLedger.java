@@ -188,11 +188,18 @@ public final class PermitLedger {
                 .filter(release -> release.isUnknown() || (release.result.isOk() && release.answered > grant.sent));
     }
 
-    /** Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. */
+    /**
+     * Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. Nothing can settle an unnamed one
+     * whose record had expired, as its caller was told.
+     */
     private boolean isOpen(Entry entry) {
-        return entry.kind == Kind.ACQUIRE
-                && entry.isUnknown()
-                && !closedCleanly.contains(entry.client)
+        if (entry.kind != Kind.ACQUIRE || !entry.isUnknown()) {
+            return false;
+        }
+        if (entry.result.status() == Status.EXPIRED && !entry.isByName()) {
+            return true;
+        }
+        return !closedCleanly.contains(entry.client)
                 && calls(entry.claim, Kind.ACQUIRE)
                         .noneMatch(repeat ->
                                 repeat.client.equals(entry.client) && repeat.sent > entry.sent && !repeat.isUnknown());
