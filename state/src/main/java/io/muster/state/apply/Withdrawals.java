@@ -54,10 +54,10 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
 
     /** Whether the record is of a withdrawal that lets this copy run afresh. */
     static boolean isVacatedFor(CallRecord record, CallView copy) {
-        if ((byte) record.value != VACATED[0] || (record.form != 1 && record.form != 1 + ATTEMPT_DIGITS)) {
+        if (!record.isVacated()) {
             return false;
         }
-        if (record.form == 1 || !copy.hasAttempt()) {
+        if (record.form == VACATED.length || !copy.hasAttempt()) {
             return true;
         }
         int withdrawn = 0;

@@ -2,6 +2,7 @@ package io.muster.state.records;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
 import io.muster.state.core.Replies;
 
 /**
@@ -83,6 +84,11 @@ public final class CallRecord {
         }
         set(result.length, pack(result, 0));
         rest = (int) pack(result, Long.BYTES);
+    }
+
+    /** Whether a named client took the call back, so that it has not been made. */
+    public boolean isVacated() {
+        return form <= MAX_PACKED && (byte) value == Status.WITHDRAWN.code();
     }
 
     /** Answers a copy of a call that has ended. */

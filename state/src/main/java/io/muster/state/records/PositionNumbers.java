@@ -34,20 +34,24 @@ public final class PositionNumbers {
     public static boolean findLastEqualRead(Client client, Envelope envelope, CallRecord found) {
         Position position = envelope.call().position();
         if (position.repeat() < 2
-                || !client.findRecord(numberOfChange(envelope.call(), position.floor(), position.count() + 1), found)) {
+                || !wasMade(client, numberOfChange(envelope.call(), position.floor(), position.count() + 1), found)) {
             return false;
         }
         long beforeFirst = envelope.sequence() - position.repeat();
         long made = 0;
         for (long notMade = position.repeat(); notMade - made > 1; ) {
             long middle = (made + notMade) >>> 1;
-            if (client.findRecord(aboveFloors(beforeFirst + middle), found)) {
+            if (wasMade(client, aboveFloors(beforeFirst + middle), found)) {
                 made = middle;
             } else {
                 notMade = middle;
             }
         }
         return made > 0 && client.findRecord(aboveFloors(beforeFirst + made), found);
+    }
+
+    private static boolean wasMade(Client client, long number, CallRecord found) {
+        return client.findRecord(number, found) && !found.isVacated();
     }
 
     private static long aboveFloors(long hash) {

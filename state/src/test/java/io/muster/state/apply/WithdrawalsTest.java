@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
 import io.muster.state.Replica;
@@ -77,13 +78,31 @@ class WithdrawalsTest {
         assertThat(group.call(attempt(-77_000))).isEqualTo("item");
     }
 
+    @Test
+    void aRerunsExtraReadIsNotAnsweredByAWithdrawnOne() {
+        put("item");
+        assertThat(group.call(sizeRead(1))).isEqualTo(1L);
+        assertThat(group.call(withdrawal(attempt(sizeRead(2), 7)))).isEqualTo(Status.WITHDRAWN);
+        assertThat(group.call(Caller.at("w", new Position(1, 1, 1, 0, 0)).call("queue", "jobs", "take")))
+                .isEqualTo("item");
+
+        assertThat(group.call(sizeRead(3))).isEqualTo(1L);
+    }
+
+    private static CallView sizeRead(int repeat) {
+        return Caller.at("w", new Position(1, 1, 0, repeat, 0)).call("queue", "jobs", "size");
+    }
+
     private static CallView attempt(int number) {
-        CallView take = named("w", 1).call("queue", "jobs", "take");
-        int header = take.operationOffset();
+        return attempt(named("w", 1).call("queue", "jobs", "take"), number);
+    }
+
+    private static CallView attempt(CallView call, int number) {
+        int header = call.operationOffset();
         byte[] bytes = new ByteWriter()
-                .raw(take.bytes(), 0, header)
+                .raw(call.bytes(), 0, header)
                 .i32(number)
-                .raw(take.bytes(), header, take.end() - header)
+                .raw(call.bytes(), header, call.end() - header)
                 .toArray();
         bytes[0] |= CallHeader.NONCE;
         return new CallView().wrap(bytes, 0, bytes.length);
