@@ -48,6 +48,9 @@ final class RelayShares {
 
     /** Whether calls that park should make way at once. A line forms only when this holds. */
     boolean isCrowded() {
-        return common.isAbove(Fill.QUARTER) || reserve.isAbove(Fill.HALF) || bulk.isAbove(Fill.QUARTER);
+        return common.isAbove(Fill.QUARTER)
+                || reserve.isAbove(Fill.HALF)
+                || reserve.hasLine()
+                || bulk.isAbove(Fill.QUARTER);
     }
 }
