@@ -10,6 +10,37 @@ runs in their order, and the sides took turns.
 
 ### Rounds against the peers
 
+These are of commit e1e646a1, under the yardstick's generator, with the claim in a trip of its own on every side. Runs measured 4 s after
+8 s of warm-up, and the floor's 3 s after 4. Every check was exact. Times are in ms. A run has from about 3 to 200 rounds, so its p99 is
+its slowest round or nearly so.
+
+| Histogram | Figure | Muster | The release | JRaft | Floor |
+|---|---|---|---|---|---|
+| 32 KiB of doubles | Median | 144.2, 144.3, 141.7 | 357.8, 152.4, 157.7 | 358.9, 383.8, 431.5 | 48.0, 46.4, 48.7 |
+| | p99 | 180, 203, 176 | 480, 201, 204 | 798, 636, 721 | 68, 72, 69 |
+| 4 KiB of doubles | Median | 72.3, 70.2, 66.8 | 76.0, 66.7, 68.1 | 68.3, 72.0, 74.4 | 23.4, 20.5, 20.3 |
+| | p99 | 300, 115, 112 | 176, 100, 105 | 336, 384, 349 | 42, 47, 37 |
+| 4 KiB of longs | Median | 54.1, 57.9, 56.1 | 62.4, 58.3, 55.0 | 39.3, 39.8, 39.0 | 22.4, 19.5, 19.3 |
+| | p99 | 79, 106, 80 | 90, 107, 76 | 53, 56, 50 | 33, 44, 43 |
+| 256 KiB of doubles | Median | 1,437, 1,430, 1,516 | 2,091, 1,647, 1,644 | | 314, 294, 335 |
+| | p99 | 1,501, 1,491, 1,561 | 3,599, 1,722, 1,831 | | 390, 341, 382 |
+| 32 KiB of doubles, unnamed clients calling one by one | Median | 212.6, 193.7, 185.7 | | | |
+| | p99 | 241, 229, 212 | | | |
+
+The release's 357.8 was the first run on a fresh machine. At 4 KiB, Muster and the release are level: their ranges overlap.
+
+The same sitting ran `muster bench ARGUMENTS --values double`, in this order on one fresh cluster each time. No call failed and no check
+found a violation. "Release" is the median time from the last arrival to the last release. No ten-minute run was made.
+
+| Arguments | Median round, ms | p99, ms | Release, ms | MB logged in a round |
+|---|---|---|---|---|
+| `allreduce --bytes 4096 --seconds 3` | 26.5, 25.5, 24.1 | 55, 48, 50 | 26.1, 24.9, 23.8 | 0.42, 0.41, 0.41 |
+| `allreduce --bytes 32768 --warmup 5 --seconds 3` | 57.7, 55.7, 56.1 | 88, 77, 94 | 57.8, 55.0, 53.0 | 1.02, 1.02, 1.04 |
+| `round --warmup 3 --seconds 2` | 65.9, 67.1, 63.5 | 84, 119, 83 | 42.2, 41.8, 38.7 | 5.59, 5.89, 5.57 |
+| `round --spread 1000 --warmup 5 --seconds 6` | 1,010, 1,010, 1,009 | 1,016, 1,014, 1,018 | 30.3, 26.8, 27.2 | 6.79, 6.91, 7.04 |
+
+### Rounds against the peers, earlier
+
 These are of commit 80f58913, under the yardstick's generator, with the claim in a trip of its own on every side. Runs measured 4 s after
 8 s of warm-up, and the floor's 3 s after 4. Every check was exact. Times are the median round in ms, except in the p99 column.
 
