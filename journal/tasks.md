@@ -173,6 +173,7 @@ With 32 KiB for each task it took 4 to 8 s, and once 21 s at a load of 78. But 8
 stage, decide, apply, and telling the set.
 
 While tasks are left to hand out, the set cannot be done. So the node now claims while it applies, and does not wait for the set to be told, which leaves three trips.
+But a `status` read just after a task then sometimes showed it as still being written, which a test caught. So the node waits for the set again: that is four trips, and the figures below are for three.
 The worker still gets its next task only after its writes have been made, since that task may read them.
 
 | Tasks a second, in the third set of each run, on the quiet machine | Five trips | Three |

@@ -116,14 +116,11 @@ final class AttemptBatch {
         });
     }
 
-    /**
-     * The set cannot be done yet, so the workers need not wait until it has been told. They claim meanwhile, but get their
-     * next tasks only once the writes have been made, as those tasks may read them.
-     */
+    /** The set cannot be done yet, so the workers claim meanwhile. They get their next tasks only afterwards, as those may read the writes. */
     private void applyAndClaim(BatcherPort port, StagedBatch staged) {
         List<WorkerCall> claimants = Claims.asManyAsFit(members);
         if (claimants.isEmpty()) {
-            staged.write(() -> end(port, members, Ending.WON), failure -> fail(port, failure));
+            staged.apply(applied -> applied(port, applied));
             return;
         }
         Runnable goOn = () -> {
@@ -137,12 +134,14 @@ final class AttemptBatch {
             grants = result;
             goOn.run();
         });
-        staged.write(
-                () -> {
-                    written = true;
-                    goOn.run();
-                },
-                failure -> fail(port, failure));
+        staged.apply(applied -> {
+            if (SetAddress.isOk(applied)) {
+                written = true;
+                goOn.run();
+            } else {
+                fail(port, applied);
+            }
+        });
     }
 
     private void applied(BatcherPort port, byte[] result) {

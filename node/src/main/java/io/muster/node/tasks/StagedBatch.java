@@ -31,18 +31,7 @@ final class StagedBatch {
 
     /** For a batch that is committed. Its result says whether all tasks are done, or is ABORTED if a write was refused. */
     void apply(Consumer<byte[]> then) {
-        writeFrom(0, () -> tellTheSet(then), then);
-    }
-
-    /** As {@link #apply}, but goes on without waiting for the set to be told. */
-    void write(Runnable written, Consumer<byte[]> failed) {
-        writeFrom(
-                0,
-                () -> {
-                    tellTheSet(_ -> {});
-                    written.run();
-                },
-                failed);
+        applyFrom(0, then);
     }
 
     /** For a batch that will never be committed. */
@@ -50,23 +39,19 @@ final class StagedBatch {
         callEach(receipts, this::discarding, _ -> {});
     }
 
-    private void tellTheSet(Consumer<byte[]> then) {
-        port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
-    }
-
-    private void writeFrom(int first, Runnable written, Consumer<byte[]> failed) {
+    private void applyFrom(int first, Consumer<byte[]> then) {
         if (first == receipts.size()) {
-            written.run();
+            port.callOnce(set.namespace(), NO_WAIT_LIMIT, set.operation("applied", batch), stuck, then);
             return;
         }
         int end = endOfTurn(first);
         callEach(receipts.subList(first, end), this::applying, problems -> {
             if (problems.isEmpty()) {
-                writeFrom(end, written, failed);
+                applyFrom(end, then);
             } else if (SetAddress.isOk(problems.getFirst())) {
-                abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, failed);
+                abort(String.valueOf(SetAddress.valueOf(problems.getFirst())), end, then);
             } else {
-                failed.accept(problems.getFirst());
+                then.accept(problems.getFirst());
             }
         });
     }
