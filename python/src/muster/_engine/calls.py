@@ -69,6 +69,8 @@ class Call:
     #: Whether a later request than the one that began it has taken it over.
     resumed = False
     restarted = False
+    #: While it is being confirmed: whether an earlier copy from this client may have got the result.
+    result_may_be_own = False
     #: Whether its copies now take it back.
     withdrawing = False
     #: Whether it may have taken effect whatever its status says.

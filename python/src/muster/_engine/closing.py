@@ -20,7 +20,7 @@ class Closing:
         self.left_waiting: dict[object, Call] = {}
         #: Each `reacquire` that was withdrawn, which may have been granted first, and the place of its named call.
         self.questions: dict[Call, object] = {}
-        #: Named calls that were given up while the lease in their record, which may still be held, was being confirmed.
+        #: Named calls that were given up while a lease that this client may have taken was being confirmed.
         self._unconfirmed: dict[object, Call] = {}
         self._calls = calls
         self._abandoned = abandoned
@@ -37,7 +37,7 @@ class Closing:
 
     def gave_up(self, call: Call) -> None:
         """A call that is being confirmed may hold a lease, and its question may take another."""
-        if call.is_named() and call.may_take():
+        if call.is_named() and call.may_take() and (call.question is None or call.result_may_be_own):
             (self.left_waiting if call.question is None else self._unconfirmed)[_place_of(call)] = call
         if call.question is not None and call.question.may_take():
             self.questions[call.question] = _place_of(call)

@@ -74,6 +74,7 @@ class RequestTracker:
         elif result.status is Status.WAIT_LIMIT and call.request is not None and _waits_on(call, call.request):
             self._wait_again(call, call.request, result)
         elif call.request is not None and confirmation.is_needed(call, result):
+            call.result_may_be_own = call.retry
             self._calls.hold(call)
             call.question = confirmation.question(call, result)
             call.question.confirms = call, result

@@ -27,7 +27,7 @@ final class Closing {
     /** Named calls whose callers gave up, and which may still wait in their objects. */
     private final Map<Object, Call> leftWaiting = new LinkedHashMap<>();
 
-    /** Named calls that were given up while the lease in their record, which may still be held, was being confirmed. */
+    /** Named calls that were given up while a lease that this client may have taken was being confirmed. */
     private final Map<Object, Call> unconfirmed = new LinkedHashMap<>();
 
     /** Each {@code reacquire} that was withdrawn, which may have been granted first, and the place of its named call. */
@@ -56,7 +56,7 @@ final class Closing {
 
     /** A call that is being confirmed may hold a lease, and its question may take another. */
     void gaveUp(Call call) {
-        if (call.isNamed() && call.mayTake()) {
+        if (call.isNamed() && call.mayTake() && (call.confirmation == null || call.confirmation.mayBeOwn)) {
             (call.confirmation == null ? leftWaiting : unconfirmed).put(call.place(), call);
         }
         if (call.confirmation != null && call.confirmation.question.mayTake()) {

@@ -17,11 +17,16 @@ final class Confirmation {
     final Call call;
     final Result old;
     final Call question;
+
+    /** Whether an earlier copy from this client may have got the result, rather than an earlier run. */
+    final boolean mayBeOwn;
+
     private final MethodEffect effect;
 
     Confirmation(Call call, Result old) {
         this.call = call;
         this.old = old;
+        mayBeOwn = call.retry;
         effect = call.effect();
         question = question(call.payload.current());
         question.waitLimitAt = call.waitLimitAt;
