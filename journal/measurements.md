@@ -39,6 +39,29 @@ found a violation. "Release" is the median time from the last arrival to the las
 | `round --warmup 3 --seconds 2` | 65.9, 67.1, 63.5 | 84, 119, 83 | 42.2, 41.8, 38.7 | 5.59, 5.89, 5.57 |
 | `round --spread 1000 --warmup 5 --seconds 6` | 1,010, 1,010, 1,009 | 1,016, 1,014, 1,018 | 30.3, 26.8, 27.2 | 6.79, 6.91, 7.04 |
 
+### The mix against the release
+
+These are of commit d4af61d3, each side under its own `bench/disrupt none mix` with the arguments shown. There was no failed or unsent call,
+violation or election. Times are in ms.
+
+| Arguments | Figure | Muster | The release |
+|---|---|---|---|
+| `--rate 300000 --seconds 20` | p50 | 5.7, 6.0, 5.2 | 6.5, 6.6, 4.6 |
+| | p99 | 27.1, 26.7, 21.6 | 34.3, 34.5, 17.1 |
+| | p99.9 | 36.6, 36.4, 35.6 | 52.8, 55.8, 30.8 |
+| | Worst wait | 62, 56, 66 | 120, 102, 68 |
+| `--rate 200000 --seconds 8` | p50 | 2.9, 3.2, 3.1 | |
+| | p99 | 7.7, 8.6, 8.4 | |
+| | p99.9 | 12.4, 12.8, 12.3 | |
+| `--rate 0 --connections 48 --objects 300000 --warmup 6 --seconds 3`, with `LOAD_CPUS=24-31` | Thousand calls a second | 1,378, 1,322, 1,235 | |
+| | p99 | 9.2, 9.8, 10.5 | |
+| The same, with `NODE_CPUS=0-7/8-15/16-23` | Thousand calls a second | 1,288, 1,307, 1,256 | |
+| | p99 | 10.3, 9.0, 9.2 | |
+
+The host was busy: a run's cores waited 2 to 19 s in all for the host's, against 0.5 to 5 s in the rounds' longer runs above. Both sides' p99 at
+300,000 is well above that of the earlier sitting below, and Muster's range lies inside the release's, so these runs show no gain.
+Nodes of 8 cores gained nothing. Whether the load's 8 cores were the limit was not examined, and neither the floor nor the round was run that way.
+
 ### Rounds against the peers, earlier
 
 These are of commit 80f58913, under the yardstick's generator, with the claim in a trip of its own on every side. Runs measured 4 s after
