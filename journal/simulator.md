@@ -133,4 +133,5 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 | 61344103 | **Open.** On 217af1c1, the search is undecided about an allreduce even with that change, after eight minutes. We have not shown that its history is linearizable. The next idea is to record which refusals the primary really applied, so that the search need not guess. |
 | 70004797 | The simulator's: it judged who held a stuck group by a replica that had missed the group's move. It now asks the map too. |
 | 80020163 | A parked call held under half of a tiny reserve, so its relay was not crowded and left it there, while the next call needed more than the rest. A line for the reserve now counts as crowding. |
+| 80053373 | A wall clock jumped ahead and back round a restart, so the log held a later cluster time than the node, and the group refused every new stamp. A primary now takes up its group's time. |
 | 80031491 | **Left.** A worker knew only the founder of a one-node cluster, and slept for a minute while that node was drained and left. No node can reach such a client, so it needs another address, which the simulator does not give it. |

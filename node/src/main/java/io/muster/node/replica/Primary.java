@@ -106,6 +106,8 @@ final class Primary {
 
     /** A read sees the state only after a majority has confirmed, since it arrived, that this is the primary. */
     int serveReads(GroupState state, CallRuns runs) {
+        // The log may hold a later time than any node has kept, and the group would refuse stamps from before it.
+        services.clock().observe(state.clusterTime());
         proposer.onApplied();
         while (!retries.isEmpty()) {
             BulkCalls.Run run = retries.removeFirst();
