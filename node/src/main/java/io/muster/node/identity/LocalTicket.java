@@ -35,6 +35,7 @@ final class LocalTicket {
     private long lastWrite;
     private long nextAskAt;
     private long givesUpAt;
+    private long waitsForHolderUntil = Long.MAX_VALUE;
 
     LocalTicket(int self, Store store, LocalEpoch own, Contacts contacts, LocalReplicas replicas) {
         this.self = self;
@@ -64,6 +65,7 @@ final class LocalTicket {
 
     void tick(long now, boolean hasHandedOver) {
         if (stage == Stage.STOPPING && hasHandedOver) {
+            waitsForHolderUntil = Math.min(waitsForHolderUntil, now + LONGEST_WAIT_MILLIS);
             chooseHolder(now);
         }
         if (stage == Stage.LEAVING_TICKET && now >= givesUpAt) {
@@ -85,6 +87,9 @@ final class LocalTicket {
         List<KnownPeer> alive =
                 partners.stream().filter(peer -> peer.isAliveAt(now)).toList();
         holder = alive.stream().filter(KnownPeer::isEstablished).findFirst().orElse(null);
+        if (holder == null && now < waitsForHolderUntil && partners.stream().anyMatch(KnownPeer::isEstablished)) {
+            return; // It may only be slow, and without a ticket its groups would wait for the partner that is down.
+        }
         if (holder == null || alive.size() == partners.size() || !replicas.isDiskProven()) {
             stage = Stage.DONE;
             return;

@@ -250,6 +250,20 @@ class IdentityStoriesTest extends Story {
     }
 
     @Test
+    void aTicketIsAlsoLeftWithAPeerThatIsSlowToAnswer() {
+        a.cutPower();
+        add(1);
+        Runnable thaw = c.pause();
+        b.stopGracefully();
+        world.runFor(3 * SECOND / 2);
+        thaw.run();
+        stopCleanly(b);
+        b.drive().disk().clearMark();
+        b.start();
+        assertReturns(send(ADD), 2);
+    }
+
+    @Test
     void aTicketServesOneCopyAndTheMarkNoOther() {
         a.crash();
         stopCleanly(b);
