@@ -87,8 +87,8 @@ final class LocalTicket {
         List<KnownPeer> alive =
                 partners.stream().filter(peer -> peer.isAliveAt(now)).toList();
         holder = alive.stream().filter(KnownPeer::isEstablished).findFirst().orElse(null);
-        if (holder == null && now < waitsForHolderUntil && partners.stream().anyMatch(KnownPeer::isEstablished)) {
-            return; // It may only be slow, and without a ticket its groups would wait for the partner that is down.
+        if (holder == null && now < waitsForHolderUntil && alive.size() < partners.size()) {
+            return; // A partner may only be slow, and without a ticket its groups would wait for one that is down.
         }
         if (holder == null || alive.size() == partners.size() || !replicas.isDiskProven()) {
             stage = Stage.DONE;
