@@ -193,3 +193,9 @@ trusted and in every quorum of the four, so they refilled the lost ones, and the
 Recovery now needs a trusted majority and not just half, so this is refused like any two lost disks of three. The same holds for two voters with a learner,
 whom the lost one may have promoted. Committing a change on a majority of the old voters too would have kept such a group alive, but it needs
 acknowledgements from a node that has been removed, in the code that every call depends on.
+
+## A ticket for a slow peer
+
+On a machine with a load near 200, `PodsIT` stopped a node beside a dead one, and it left no ticket, so its groups waited for the dead node. It had
+looked for a holder at one instant, among the peers that had answered in the last 300 ms. A scripted story with a paused peer shows the same. A node
+that finds no holder now waits up to 2 s for its silent partners. The last node of a cluster that is stopped one by one pays those 2 s.

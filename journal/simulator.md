@@ -135,3 +135,9 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 | 80020163 | A parked call held under half of a tiny reserve, so its relay was not crowded and left it there, while the next call needed more than the rest. A line for the reserve now counts as crowding. |
 | 80053373 | A wall clock jumped ahead and back round a restart, so the log held a later cluster time than the node, and the group refused every new stamp. A primary now takes up its group's time. |
 | 80031491 | **Left.** A worker knew only the founder of a one-node cluster, and slept for a minute while that node was drained and left. No node can reach such a client, so it needs another address, which the simulator does not give it. |
+
+## The campaign from seed 80,000,000, on a6c3c602
+
+It was stopped after 59,326 of its 100,000 seeds, since the machine was needed for other checks. None showed a wrong answer, and five failed.
+80020163, 80053373 and 80031491 are in the table above. 80056910 made no progress under a tiny budget and passes on 60c23af3; we did not trace its cause.
+80043665 is an allreduce that the search cannot decide, like 61344103. A clean run of 100,000 seeds is still owed.
