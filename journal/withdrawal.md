@@ -72,7 +72,7 @@ Short contests for a new semaphore end with a count of its free permits, which o
 | A refused `reacquire` made a named `acquire` "did not happen" while its lease was held. | The same, and the outcome is unknown. |
 | A named client's withdrawal bound no copy, so a late one could run after it. The permits were then held for a rerun, though `close` did not throw. It showed in 2 of 100 seeds, both with faults under way. | The call carries the number of its attempt, which the vacated record keeps. |
 | With that fixed, 36 of 5,000 seeds still failed. A named call's deadline that passed during `close` ended its withdrawal too. And a named `acquire` that was given up while being confirmed left a lease unreported. | A withdrawal outlives its caller, and `close` reports such a lease if the client had sent the call twice. Reporting it always was a false alarm for a rerun whose lease had passed on. |
-| **Open:** if only the relay sent it twice, and the question that confirms it never arrives, that lease still goes unreported. | None yet. The relay could hand such a call back, so that the client knows. |
+| **Open:** if only the relay sent it twice, and the question that confirms it never arrives, that lease still goes unreported. So does one whose question was withdrawn with the answer `EXPIRED`. | None yet. The relay could hand such a call back, so that the client knows. |
 | **Open:** a rerun takes its earlier leases again, and so waits for a later one that its last run still holds, for ever if that has no time to live. | None yet. A semaphore would have to know its holders' names. |
 
 A relay that drops its own pending copy would only have narrowed that gap. One random number for each call would forget an attempt once a second
