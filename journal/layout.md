@@ -71,3 +71,4 @@ attempts at one call. `Exchange` and `Attempts` now serve all three. The simulat
 written with continuations, since a simulated process cannot block. It saved no lines, but a check that is added to it runs in both.
 Three programs stay apart on purpose. `bench round` must cost little for 6,000 workers, `WorkerProgram` is the only one that uses the
 blocking, typed methods from a process of its own, and the forest is an example for users.
+The next two runs took 7.5 and 7.8 minutes, again beside other work. The 5 minutes that we aim for have not been shown.

@@ -140,4 +140,4 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 
 It was stopped after 59,326 of its 100,000 seeds, since the machine was needed for other checks. None showed a wrong answer, and five failed.
 80020163, 80053373 and 80031491 are in the table above. 80056910 made no progress under a tiny budget and passes on 60c23af3; we did not trace its cause.
-80043665 is an allreduce that the search cannot decide, like 61344103. A clean run of 100,000 seeds is still owed.
+80043665 is an allreduce that the search cannot decide, like 61344103. 6,000 seeds from 81,000,000 passed on 60c23af3. A clean run of 100,000 seeds is still owed.
