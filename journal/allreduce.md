@@ -70,3 +70,9 @@ The count could have changed through a method of its own, which would have kept 
 a coordinator's call races with the arrivals. So each round's first arrival fixes its count, and a mismatch within a round is still
 refused. Too many named parties used to be refused by a fixed list of names. Now the barrier keeps each party's last round, and tells
 one whose place was taken that the round opened without it.
+
+## A contribution that its client cannot encode
+
+A vector of the wrong type or over the limit never left its client, so the other parties waited for ever. Clients now send `fail` in its place.
+`fail` first returned whether it had ended the round, but a chain would then go on as if the party had contributed. Sending the call without its
+vector would have lost the reason. So `fail` is a contribution that is always refused, with its reason, by the path that invalid ones already take.

@@ -211,3 +211,14 @@ grace, since the worker with two gets to its second before the idle one may. So 
 - Deleting a set freed its name, so a late worker did it all again. Keeping it as done would silently skip the tasks of somebody who meant
   to use the name again. Nothing tells those two apart, so both get an error.
 - The JDK closes a child's output when the child exits, so `muster tasks` got a varying part of what its background children printed. The output now goes through `cat`.
+
+## Room for a sparse merge
+
+A task's sparse merge reserved at most eight times its bytes when staged. A new key needs its whole dense vector, so a full node refused the write
+when it was applied, and that aborted the set. None of these options was timed.
+
+| Option | Why not, or why |
+|---|---|
+| Always reserve the dense size | A merge into a key that exists needs none of it, and would be refused for nothing. |
+| Wait for room when applying | The set would hang on a full node, with no message. |
+| **Reserve the dense size for the keys that the map lacks** | Chosen. The group looks only if the write could need over 64 KiB more than eight times its bytes. A key that is removed between staging and applying can still abort the set. |
