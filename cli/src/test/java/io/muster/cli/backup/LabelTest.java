@@ -27,9 +27,9 @@ class LabelTest {
 
     @Test
     void theBackupFromBeforeAnUpgradeIsNotReplaced() throws IOException {
-        label.requireMayReplace(backupOfFormat(3));
+        label.requireMayReplace(backupOfFormat(4));
 
-        Path old = backupOfFormat(2);
+        Path old = backupOfFormat(3);
         assertThatThrownBy(() -> label.requireMayReplace(old)).hasMessageContaining("another release's backup");
     }
 }

@@ -1,5 +1,8 @@
 package io.muster.node.entry;
 
+import static io.muster.protocol.Invariants.invariant;
+
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
@@ -8,17 +11,17 @@ import java.util.Arrays;
 
 /** The entries that a primary proposes. Each starts with its kind. */
 public final class Commands {
-    /** Varint elapsed group time, varint cluster time, a {@link #ROOM} mark and the room, then envelopes. */
+    /** Varint elapsed group time, varint cluster time, a {@link #MARK} and the room, then envelopes. */
     public static final int CALLS = Entry.FIRST_COMMAND;
 
-    /** Varint slot: the first of the new group. */
+    /** Varint slot: the first of the new group. Since version 4, a {@link #MARK} follows. */
     public static final int SPLIT = Entry.SPLIT;
 
     /** Every replica takes its digest here. */
     public static final int AUDIT = CALLS + 2;
 
-    /** How calls of deployed types ended, as the primary ran them. */
-    public static final int OUTCOMES = CALLS + 3;
+    /** As {@link #OUTCOMES}, with no mark. Only replayed. */
+    public static final int LEGACY_OUTCOMES = CALLS + 3;
 
     /** Varint slots, falling: a group that version 0.1.0 forced gave up the range from each. Only replayed. */
     public static final int LEGACY_CEDE = CALLS + 4;
@@ -29,10 +32,16 @@ public final class Commands {
     /** As {@link #CALLS}, with the bytes that end such a run in place of envelopes. */
     public static final int LAST_PIECE = CALLS + 6;
 
-    /** In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
-    private static final int ROOM = 3;
+    /** A {@link #MARK}, then how calls of deployed types ended, as the primary ran them. */
+    public static final int OUTCOMES = CALLS + 7;
 
-    private static final int ROOM_OF_VERSION_2 = 2;
+    /** The version whose rules the entry follows. In its place, version 1 wrote 1 if a replica was full, and otherwise 0. */
+    private static final int MARK = LogRules.CURRENT.version();
+
+    /** Splits and outcomes had no mark up to this version, and all of those versions applied them alike. */
+    public static final LogRules UNMARKED = LogRules.VERSION_3;
+
+    private static final LogRules[] RULES_BY_VERSION = LogRules.values();
 
     private Commands() {}
 
@@ -41,7 +50,7 @@ public final class Commands {
                 .u8(CALLS)
                 .varint(elapsedMillis)
                 .varint(clusterTime)
-                .u8(ROOM);
+                .u8(MARK);
         room.write(header);
         byte[] command = Arrays.copyOf(header.array(), header.size() + to - from);
         System.arraycopy(envelopes, from, command, header.size(), to - from);
@@ -65,20 +74,46 @@ public final class Commands {
             long elapsedMillis = in.varint();
             long clusterTime = in.varint();
             int mark = in.u8();
-            if (mark != ROOM && mark != ROOM_OF_VERSION_2) {
+            LogRules rules = rulesOf(mark);
+            if (rules == LogRules.VERSION_1) {
                 return new Calls(elapsedMillis, clusterTime, mark != 0, Room.OF_VERSION_1, in);
             }
-            Room room = mark == ROOM ? Room.read(in) : Room.read(in).asVersion2();
+            Room room = Room.read(in).under(rules);
             return new Calls(elapsedMillis, clusterTime, room.isFull(), room, in);
         }
     }
 
     public static byte[] split(int slot) {
-        return new ByteWriter().u8(SPLIT).varint(slot).toArray();
+        return new ByteWriter().u8(SPLIT).varint(slot).u8(MARK).toArray();
     }
 
     public static byte[] outcomes(byte[] outcomes) {
-        return new ByteWriter(1 + outcomes.length).u8(OUTCOMES).raw(outcomes).toArray();
+        return new ByteWriter(2 + outcomes.length)
+                .u8(OUTCOMES)
+                .u8(MARK)
+                .raw(outcomes)
+                .toArray();
+    }
+
+    /** A {@link #SPLIT} entry. */
+    public record Split(int slot, LogRules rules) {
+        public static Split read(Entry entry) {
+            ByteReader in = entry.body();
+            return new Split(in.natural(), in.hasMore() ? rulesOf(in.u8()) : UNMARKED);
+        }
+    }
+
+    /** An entry of either kind of outcomes, read as far as those. */
+    public record Outcomes(LogRules rules, ByteReader outcomes) {
+        public static Outcomes read(Entry entry) {
+            ByteReader in = entry.body();
+            return new Outcomes(entry.kind() == OUTCOMES ? rulesOf(in.u8()) : UNMARKED, in);
+        }
+    }
+
+    private static LogRules rulesOf(int mark) {
+        invariant(mark <= MARK, "the entry's format is known", mark, MARK);
+        return RULES_BY_VERSION[Math.max(mark, 1) - 1];
     }
 
     public static byte[] audit() {

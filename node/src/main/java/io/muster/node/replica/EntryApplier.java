@@ -90,7 +90,7 @@ final class EntryApplier {
                 case Commands.CALLS -> applyCalls(entry);
                 case Commands.SPLIT -> splits.applySplit(entry);
                 case Commands.LEGACY_CEDE -> splits.applyCession(entry);
-                case Commands.OUTCOMES -> group.state().applyOutcomes(entry.body(), replies());
+                case Commands.OUTCOMES, Commands.LEGACY_OUTCOMES -> applyOutcomes(Commands.Outcomes.read(entry));
                 case Commands.AUDIT -> groups.snapshots.audit(group);
                 default ->
                     invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);
@@ -113,6 +113,11 @@ final class EntryApplier {
         } else {
             lazy.applyNow(entry, replies());
         }
+    }
+
+    private void applyOutcomes(Commands.Outcomes entry) {
+        group.state().follow(entry.rules());
+        group.state().applyOutcomes(entry.outcomes(), replies());
     }
 
     private void applyPieces(List<Entry> all) {

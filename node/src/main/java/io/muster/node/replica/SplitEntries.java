@@ -1,5 +1,7 @@
 package io.muster.node.replica;
 
+import io.muster.node.entry.Commands;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.replication.LegacyForces;
@@ -10,9 +12,9 @@ import io.muster.state.api.GroupState;
 /** Applies the log entries that give the upper part of a group's range to a new group. */
 record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica parent) {
     void applySplit(Entry entry) {
-        int slot = entry.body().natural();
-        if (parent.canSplitAt(slot, membership())) {
-            splitOff(slot, LegacyForces.birthBy(entry));
+        Commands.Split split = Commands.Split.read(entry);
+        if (parent.canSplitAt(split.slot(), membership())) {
+            splitOff(split.slot(), split.rules(), LegacyForces.birthBy(entry));
         }
     }
 
@@ -23,16 +25,17 @@ record SplitEntries(ReplicaServices services, Replicas groups, GroupReplica pare
         for (ByteReader slots = entry.body(); slots.hasMore(); ) {
             int slot = slots.natural();
             if (slot < parent.end()) {
-                splitOff(slot, standIn);
+                splitOff(slot, Commands.UNMARKED, standIn);
             }
         }
     }
 
-    private void splitOff(int slot, LogPosition birth) {
+    private void splitOff(int slot, LogRules rules, LogPosition birth) {
         Membership membership = membership();
         groups.snapshots.cancel(parent);
         // Before anything of the child's, so that a restart replays this far and finds its state.
         parent.replica.saveCommit();
+        parent.state().follow(rules);
         GroupState upper = parent.state().splitOff(slot);
         if (membership.isVoter(services.self())) {
             Membership founders = Membership.founding(membership.voters(), membership.planVersion());

@@ -9,16 +9,33 @@ import io.muster.objects.vectors.Sums;
  */
 public enum LogRules {
     /** Release 0.1.0. */
-    VERSION_1,
+    VERSION_1(1),
     /** Release 0.2.0. */
-    VERSION_2,
-    CURRENT;
+    VERSION_2(2),
+    /** Release 0.3.0. */
+    VERSION_3(3),
+    CURRENT(4);
+
+    private final int version;
+
+    LogRules(int version) {
+        this.version = version;
+    }
+
+    /** The format's number, with which an entry is marked. */
+    public int version() {
+        return version;
+    }
+
+    private boolean isSince(int first) {
+        return version >= first;
+    }
 
     public Sums sums() {
         return switch (this) {
             case VERSION_1 -> OldSums.ROUNDED;
             case VERSION_2 -> OldSums.EXACT;
-            case CURRENT -> Sums.EXACT;
+            case VERSION_3, CURRENT -> Sums.EXACT;
         };
     }
 
@@ -26,25 +43,25 @@ public enum LogRules {
 
     /** Before, an entry said only whether a node was full, and its calls shared a fixed budget. */
     public boolean countsRoom() {
-        return this != VERSION_1;
+        return isSince(2);
     }
 
     /** Before, a barrier's first arrival fixed its count for good, and a party never left. */
     public boolean letsPartiesChange() {
-        return this != VERSION_1;
+        return isSince(2);
     }
 
     /** Whether an object's numbers begin above those of the objects that were deleted. */
     public boolean retiresNumbers() {
-        return this != VERSION_1;
+        return isSince(2);
     }
 
     public boolean hasQuotas() {
-        return this != VERSION_1;
+        return isSince(2);
     }
 
     public boolean remembersDroppedNames() {
-        return this != VERSION_1;
+        return isSince(2);
     }
 
     /** A deployed type that took a name before it was built in keeps it, and hides the built-in type. */
@@ -56,30 +73,32 @@ public enum LogRules {
 
     /** Whether merges of short values take the quick way, which reserves other amounts. */
     public boolean hasShortMerges() {
-        return this == CURRENT;
+        return isSince(3);
     }
 
     /** Whether an allreduce can tell a party's repeat from another contribution. */
     public boolean hasFingerprints() {
-        return this == CURRENT;
+        return isSince(3);
     }
 
     /** Before, a bad contribution to an allreduce was only refused, and the other parties went on waiting. */
     public boolean failsRounds() {
-        return this == CURRENT;
+        return isSince(3);
     }
 
     /** Before, an allreduce refused a contribution that overflowed, even if the round's total would have fitted. */
     public boolean letsSumsWrap() {
-        return this == CURRENT;
+        return isSince(3);
     }
 
     /** Before, {@link OldSizeLimits} held. */
     public boolean takesLargeValues() {
-        return this == CURRENT;
+        return isSince(3);
     }
 
     public boolean tellsObjectsTheirRoom() {
-        return this == CURRENT;
+        return isSince(3);
     }
+
+    // Since version 4.
 }

@@ -1,5 +1,6 @@
 package io.muster.state.api;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -23,6 +24,11 @@ public interface GroupState {
 
     /** Comes before each {@link #advance}, with the entry's room and rules. */
     void allow(Room room);
+
+    /** Comes before {@link #applyOutcomes} and {@link #splitOff}, whose entries have rules but no room. */
+    default void follow(LogRules rules) {
+        allow(Room.UNLIMITED.under(rules));
+    }
 
     /**
      * Begins a log entry: moves the group's clock on, ends waits whose limits have passed and forgets a bounded number

@@ -43,6 +43,7 @@ final class RoomAccount {
     private Room room = Room.UNLIMITED;
 
     private long putOffBytes;
+    private boolean reading;
 
     // The call in hand. Its purpose is kept as flags, since storing a pointer in an old object is costly under G1.
     private boolean checked;
@@ -66,7 +67,12 @@ final class RoomAccount {
     }
 
     LogRules rules() {
-        return room.rules();
+        return reading ? LogRules.CURRENT : room.rules();
+    }
+
+    /** A read leaves no trace, so it follows this release's rules even if the last entry was an earlier one's. */
+    void setReading(boolean isReading) {
+        reading = isReading;
     }
 
     long freeForData() {

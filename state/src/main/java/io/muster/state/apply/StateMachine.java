@@ -133,7 +133,9 @@ public final class StateMachine implements GroupState {
                     replies);
             return;
         }
+        host.account.setReading(true);
         dispatcher.read(envelope, replies);
+        host.account.setReading(false);
     }
 
     @Override

@@ -28,8 +28,8 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
         this(ceiling, forData, forRecords, diskLow, LogRules.CURRENT);
     }
 
-    public Room asVersion2() {
-        return new Room(ceiling, forData, forRecords, diskLow, LogRules.VERSION_2);
+    public Room under(LogRules otherRules) {
+        return new Room(ceiling, forData, forRecords, diskLow, otherRules);
     }
 
     public boolean isFull() {

@@ -2,6 +2,7 @@ package io.muster.state.records;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Position;
@@ -130,7 +131,7 @@ class PositionNumbersTest {
         group.call(Caller.namedInVersion1("ada", 2).add("c"));
         group.call(Caller.namedInVersion1("ada", 4).add("c"));
         group = group.restored();
-        group.state.allow(Room.UNLIMITED.asVersion2());
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_2));
         assertThat(group.call(changeInVersion2(1, 2, 1).add("c"))).isEqualTo(1L);
         assertThat(group.call(changeInVersion2(2, 4, 2).add("c"))).isEqualTo(2L);
         assertThat(group.call(Caller.named("ada", 4).add("c"))).isEqualTo(2L);
@@ -139,7 +140,7 @@ class PositionNumbersTest {
 
     @Test
     void inALogOfVersion2SuchAWorkerWasRefusedIfItsReadsDiffered() {
-        group.state.allow(Room.UNLIMITED.asVersion2());
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_2));
         group.call(Caller.namedInVersion1("ada", 2).floor(2).add("c"));
         assertThat(group.call(changeInVersion2(1, 1, 1).add("c"))).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(changeInVersion2(1, 3, 1).add("c"))).isEqualTo(Status.EXPIRED);

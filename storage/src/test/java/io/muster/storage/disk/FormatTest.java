@@ -30,14 +30,14 @@ class FormatTest {
         machine.commit(0, 1, "one");
         var copy = machine.disk.copy();
         byte[] segment = copy.files().get(FileNames.segment(1));
-        LittleEndian.putInt(segment, Framing.PREAMBLE_VERSION_AT, 4);
+        LittleEndian.putInt(segment, Framing.PREAMBLE_VERSION_AT, Framing.VERSION + 1);
         LittleEndian.putInt(
                 segment, Framing.PREAMBLE_CHECKSUM_AT, Framing.checksum(segment, 0, Framing.PREAMBLE_CHECKSUM_AT));
         machine.disk.restoreSnapshot(copy);
 
         assertThatThrownBy(machine::start)
                 .isInstanceOf(UncheckedIOException.class)
-                .hasMessageContaining("log-000000000001 is in format 4");
+                .hasMessageContaining("log-000000000001 is in format " + (Framing.VERSION + 1));
         assertThat(machine.disk.copy()).usingRecursiveComparison().isEqualTo(copy);
     }
 
