@@ -1,5 +1,6 @@
 package io.muster.objects.compat;
 
+import io.muster.objects.values.Footprint;
 import io.muster.objects.vectors.Sums;
 
 /**
@@ -101,4 +102,29 @@ public enum LogRules {
     }
 
     // Since version 4.
+
+    /** Before, only reads checked their results against the room, Redis's scripts checked nothing, and there was no backstop. */
+    public boolean admitsEveryCall() {
+        return isSince(4);
+    }
+
+    /** About the most heap that so much data takes. Before, even the largest array was taken to waste its own size. */
+    public long footprint(long payloadBytes) {
+        return isSince(4) ? Footprint.onAnyHeap(payloadBytes) : Footprint.atMost(payloadBytes);
+    }
+
+    /** Before, a Redis command that replaces a value and returns it did so even if the reply was too long to give. */
+    public boolean keepsValuesTooLongToReturn() {
+        return isSince(4);
+    }
+
+    /** Before, {@code HKEYS} read a hash's values too, and failed if they were long. */
+    public boolean listsFieldsAlone() {
+        return isSince(4);
+    }
+
+    /** Before, a malformed contribution failed no round, and neither did a refusal on a full node that had no object to tell. */
+    public boolean failsRoundsOnEveryRefusal() {
+        return isSince(4);
+    }
 }

@@ -13,6 +13,9 @@ public final class Footprint {
     /** The end of a region that is left over by arrays up to this size is a few percent of it at most. */
     private static final int SMALL_BYTES = 33 << 10;
 
+    /** The largest that G1 chooses. */
+    private static final int LARGEST_REGION_BYTES = 32 << 20;
+
     private static volatile long regionBytes = 1 << 20;
 
     private Footprint() {}
@@ -34,5 +37,10 @@ public final class Footprint {
     /** About the most that this much data takes, in arrays of any size on any heap. It is the same on every node. */
     public static long atMost(long payloadBytes) {
         return payloadBytes <= SMALL_BYTES ? payloadBytes : 2 * payloadBytes;
+    }
+
+    /** As {@link #atMost}, but closer for very large arrays, which waste less than one region. */
+    public static long onAnyHeap(long payloadBytes) {
+        return Math.min(atMost(payloadBytes), payloadBytes + LARGEST_REGION_BYTES);
     }
 }
