@@ -97,6 +97,11 @@ public final class Replica {
         return new Replica(states, restore(states, drain(state.freeze())));
     }
 
+    /** Replaces the state by what a snapshot of it gives. */
+    public void reload() {
+        state = restore(states, drain(state.freeze()));
+    }
+
     public long digest() {
         return digestOf(state);
     }

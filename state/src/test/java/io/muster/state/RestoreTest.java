@@ -2,13 +2,10 @@ package io.muster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
 import io.muster.state.core.Slots;
-import io.muster.state.snapshot.Unpacker;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,35 +20,10 @@ class RestoreTest {
         return replica.call(Caller.logged().call("$range", Integer.toString(replica.state.start()), method, arguments));
     }
 
-    private static byte[] piecesOf(GroupState... states) {
-        ByteWriter batch = new ByteWriter();
-        List<Unpacker> unpackers = new ArrayList<>();
-        for (GroupState state : states) {
-            unpackers.add(new Unpacker((_, _, piece) -> batch.raw(piece.array(), 0, piece.size()), new ListSpill()));
-            Replica.drain(state.freeze()).forEach(unpackers.getLast()::add);
-        }
-        unpackers.forEach(Unpacker::finish);
-        return batch.toArray();
-    }
-
-    private static final class ListSpill implements Unpacker.Spill {
-        private final List<byte[]> kept = new ArrayList<>();
-
-        @Override
-        public long put(byte[] bytes, int offset, int length) {
-            kept.add(Arrays.copyOfRange(bytes, offset, offset + length));
-            return kept.size() - 1L;
-        }
-
-        @Override
-        public byte[] get(long place) {
-            return kept.get((int) place);
-        }
-    }
-
     private void restore(GroupState... states) {
         range(target, "restore-begin", 1, "b");
-        assertThat(range(target, "restore-load", 1, 1, piecesOf(states), true)).isInstanceOf(Map.class);
+        assertThat(range(target, "restore-load", 1, 1, Pieces.inOneBatch(states), true))
+                .isInstanceOf(Map.class);
         range(target, "restore-finish", 1);
         assertThat(target.restored().digest()).isEqualTo(target.digest());
     }
@@ -111,6 +83,42 @@ class RestoreTest {
     }
 
     @Test
+    void aLeaseLosesNoTimeWhileTheRestIsLoaded() {
+        source.call(Caller.generated(1, 1).call("semaphore", "s", "init", 1));
+        source.call(Caller.generated(1, 2).call("semaphore", "s", "acquire", 1, 500));
+        range(target, "restore-begin", 1, "b");
+        range(target, "restore-load", 1, 1, Pieces.inOneBatch(source.state), true);
+        target.pass(60_000);
+        range(target, "restore-finish", 1);
+
+        CallView available = Caller.reader().call("semaphore", "s", "available");
+        target.pass(499);
+        assertThat(target.call(available)).isEqualTo(0L);
+        target.pass(1);
+        assertThat(target.call(available)).isEqualTo(1L);
+    }
+
+    @Test
+    void aGroupThatLacksPartOfTheBackupStaysClosedUntilAnotherAttemptIsWhole() {
+        source.call(Caller.generated(1, 1).add("n"));
+        byte[] pieces = Pieces.inOneBatch(source.state);
+        byte[] cut = Arrays.copyOf(pieces, pieces.length - 1);
+        Object[][] badLoads = {{1, 1, cut, true}, {2, 2, pieces, true}, {3, 1, cut, false}};
+        for (Object[] load : badLoads) {
+            range(target, "restore-begin", load[0], "b");
+            range(target, "restore-load", load);
+            target.reload();
+            assertThat(range(target, "restore-finish", load[0])).isEqualTo(Status.FAILED);
+            assertThat(target.counter("n")).isEqualTo(Status.FAILED);
+        }
+
+        range(target, "restore-begin", 4, "b");
+        range(target, "restore-load", 4, 1, pieces, true);
+        range(target, "restore-finish", 4);
+        assertThat(target.counter("n")).isEqualTo(1L);
+    }
+
+    @Test
     void twoGroupsMergeWithTheirRecordsFloorsAndDrops() {
         Replica upper = new Replica(source.state.splitOff(Slots.COUNT / 2));
         String low = Replica.nameIn(false, "n");
@@ -134,7 +142,7 @@ class RestoreTest {
         for (int i = 1; i <= 5; i++) {
             source.call(Caller.generated(1, i).call("queue", name, "put", new byte[100_000]));
         }
-        byte[] pieces = piecesOf(source.state);
+        byte[] pieces = Pieces.inOneBatch(source.state);
         byte[] head = Arrays.copyOf(pieces, 1000);
         byte[] tail = Arrays.copyOfRange(pieces, 1000, pieces.length);
         range(target, "restore-begin", 1, "b");
@@ -174,7 +182,7 @@ class RestoreTest {
         }
         upper.call(Caller.generated(1, 2).call("value", name, "delete"));
 
-        assertThat(piecesOf(source.state, upper.state).length).isLessThan(120_000);
+        assertThat(Pieces.inOneBatch(source.state, upper.state).length).isLessThan(120_000);
         restore(source.state, upper.state);
 
         assertThat(target.call(Caller.named("w50", 1).call("value", name, "get")))

@@ -124,7 +124,11 @@ public final class WaveCall {
                 && Arrays.stream(step.words())
                         .skip(1)
                         .map(this::object)
-                        .allMatch(object -> object == null || object.bytes() <= MOST_SHOWN_BYTES);
+                        .allMatch(object -> object == null || sizeOf(object) <= MOST_SHOWN_BYTES);
+    }
+
+    private long sizeOf(StoredObject object) {
+        return group.host.rules().holdsByDataBytes() ? object.live.dataBytes() : object.bytes();
     }
 
     private long decide(int count) {

@@ -92,6 +92,11 @@ public enum LogRules {
         return isSince(3);
     }
 
+    /** Before, a barrier's {@code await-round} of a round that had opened was recorded as a number. */
+    public boolean recordsOpenedRoundsAsBytes() {
+        return isSince(3);
+    }
+
     /** Before, {@link OldSizeLimits} held. */
     public boolean takesLargeValues() {
         return isSince(3);
@@ -125,6 +130,26 @@ public enum LogRules {
 
     /** Before, a malformed contribution failed no round, and neither did a refusal on a full node that had no object to tell. */
     public boolean failsRoundsOnEveryRefusal() {
+        return isSince(4);
+    }
+
+    /** Before, a Redis pipeline judged an object by its heap, which differs between replicas. */
+    public boolean holdsByDataBytes() {
+        return isSince(4);
+    }
+
+    /** Before, a map that was past its limit refused even what added nothing, unless a replica could merge in place. */
+    public boolean refusesOnlyGrowthOfFullMaps() {
+        return isSince(4);
+    }
+
+    /** Before, a barrier forgot all departed parties at once, and took their word for the rounds before that. */
+    public boolean keepsLatestDeparted() {
+        return isSince(4);
+    }
+
+    /** Before, a group's clock ran while it was restored, and it opened though a batch had failed. */
+    public boolean guardsRestores() {
         return isSince(4);
     }
 }

@@ -43,8 +43,21 @@ public interface LiveObject {
     /** Adds one part of a saved state, in order, to an object fresh from {@link ObjectType#create()}. */
     void restore(ByteReader part);
 
-    /** An estimate of the heap that the object holds, in constant time. */
+    /**
+     * Whether it can be saved and restored between any two of its parts, and then take the rest. A restore keeps the
+     * parts of any other object until the last has come.
+     */
+    default boolean resumesRestore() {
+        return false;
+    }
+
+    /** An estimate of the heap that the object holds, in constant time. It differs between replicas, so no call may go by it. */
     long bytes();
+
+    /** About the size of the values that it stores, in constant time. It is the same on every replica. */
+    default long dataBytes() {
+        return 0;
+    }
 
     /** A hint to load the data that is this many pointers away into the cache. The result means nothing. */
     default long touch(int depth) {

@@ -1,5 +1,6 @@
 package io.muster.objects.map;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.values.Key;
 import io.muster.objects.values.Refusal;
@@ -84,11 +85,12 @@ abstract class Entries implements LiveObject {
         return growth(key, old, newWeight) + (old == null ? HEAP_BYTES_PER_ENTRY + HEAP_BYTES_PER_VALUE : 0);
     }
 
-    final void checkRoom(int newKeys, long growth) {
+    /** Counts lengthen unchecked, so a map may be past its limit. What adds nothing must pass, as in {@link #tryShortSum}. */
+    final void checkRoom(int newKeys, long growth, LogRules rules) {
         if (size + newKeys > MAX_KEYS) {
             throw new Refusal(Status.TOO_LARGE, "a map holds at most " + MAX_KEYS + " keys");
         }
-        if (weight + growth > MAX_WEIGHT) {
+        if (weight + growth > MAX_WEIGHT && (growth > 0 || !rules.refusesOnlyGrowthOfFullMaps())) {
             throw new Refusal(Status.TOO_LARGE, "a map holds at most 2 GiB of keys and values");
         }
     }
@@ -211,6 +213,16 @@ abstract class Entries implements LiveObject {
     @Override
     public final void restore(ByteReader part) {
         MapSnapshot.read(part, this);
+    }
+
+    @Override
+    public final boolean resumesRestore() {
+        return true;
+    }
+
+    @Override
+    public final long dataBytes() {
+        return weight + (long) (HEAP_BYTES_PER_ENTRY + HEAP_BYTES_PER_VALUE) * size;
     }
 
     @Override

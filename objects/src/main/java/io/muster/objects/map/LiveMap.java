@@ -141,7 +141,7 @@ public final class LiveMap extends Entries {
 
     private void store(Invocation call, Key key, @Nullable Object old, byte @Nullable [] value) {
         if (value != null) {
-            checkRoom(old == null ? 1 : 0, growth(key, old, StoredValues.weight(value)));
+            checkRoom(old == null ? 1 : 0, growth(key, old, StoredValues.weight(value)), call.rules());
             call.reserve(roomFor(key, old, StoredValues.weight(value)));
         }
         replace(key, old, value == null ? null : StoredValues.of(value));

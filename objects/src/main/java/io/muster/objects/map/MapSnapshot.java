@@ -2,7 +2,6 @@ package io.muster.objects.map;
 
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.RecordRuns;
-import io.muster.objects.values.ChunkedResult;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.Accumulator;
 import io.muster.objects.vectors.StoredValues;
@@ -61,8 +60,9 @@ final class MapSnapshot implements LiveObject.Saved {
                 map.replace(key, null, StoredValues.restore(piece));
             } else if (kind == LATER_PIECE && map.get(key) instanceof Accumulator accumulator) {
                 map.change(key, accumulator, () -> accumulator.readLaterPiece(piece));
-            } else if (kind == LATER_PIECE && map.get(key) instanceof ChunkedResult chunked) {
-                map.replace(key, chunked, chunked.withPiece(piece));
+            } else if (kind == LATER_PIECE && map.get(key) != null) {
+                Object encoded = Objects.requireNonNull(map.get(key));
+                map.replace(key, encoded, StoredValues.withPiece(encoded, piece));
             } else {
                 throw RecordRuns.unknown(kind);
             }

@@ -52,7 +52,7 @@ final class MergeGrowth {
 
     /** Readies the map for changes to so many keys, or refuses. */
     void admit(Entries map, int keys, Invocation call) {
-        map.checkRoom(newKeys, weight);
+        map.checkRoom(newKeys, weight, call.rules());
         call.grew(weight);
         map.beforeChanging(keys);
     }

@@ -1,11 +1,13 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.core.Roster;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,6 +19,9 @@ final class Attendance {
 
     /** So many parties that have left are remembered, beyond as many as the fleet has. */
     private static final int DEPARTED_KEPT = 65_536;
+
+    /** So many more may gather before any is forgotten, since forgetting rebuilds the roster. */
+    private static final int FORGOTTEN_TOGETHER = DEPARTED_KEPT / 8;
 
     private Roster roster = new Roster();
 
@@ -59,8 +64,12 @@ final class Attendance {
         }
     }
 
-    void endRound(long round, int parties) {
-        if (roster.size() > 2 * parties + DEPARTED_KEPT) {
+    void endRound(long round, int parties, LogRules rules) {
+        if (rules.keepsLatestDeparted()) {
+            if (roster.size() > 2 * parties + DEPARTED_KEPT + FORGOTTEN_TOGETHER) {
+                forgetEarliest(roster.size() - arrivals - DEPARTED_KEPT, round);
+            }
+        } else if (roster.size() > 2 * parties + DEPARTED_KEPT) {
             Roster stayed = new Roster();
             arrived().forEach(stayed::add);
             roster = stayed;
@@ -70,6 +79,26 @@ final class Attendance {
         }
         arrived.clear();
         arrivals = 0;
+    }
+
+    /** Forgets so many of the departed parties: those that left first. The others keep their order. */
+    private void forgetEarliest(int count, long round) {
+        BitSet forgotten = new BitSet();
+        IntStream.range(0, roster.size())
+                .filter(place -> !arrived.get(place))
+                .boxed()
+                .sorted(Comparator.comparingLong(place -> lastRounds[place]))
+                .limit(count)
+                .forEach(forgotten::set);
+        Roster kept = new Roster();
+        for (int place = 0; place < roster.size(); place++) {
+            if (forgotten.get(place)) {
+                forgottenBefore = Math.max(forgottenBefore, Math.min(lastRounds[place], round) + 1);
+            } else {
+                lastRounds[kept.add(roster.at(place))] = lastRounds[place];
+            }
+        }
+        roster = kept;
     }
 
     Stream<Object> arrived() {
@@ -124,6 +153,10 @@ final class Attendance {
 
     void restoreForgotten(ByteReader record) {
         forgottenBefore = record.varint();
+        // Release 0.3.0 saved half-restored barriers, whose last parties were yet to get their rounds.
+        while (restored > 0 && lastRounds[restored - 1] == EVERY_ROUND) {
+            restored--;
+        }
     }
 
     long bytes() {

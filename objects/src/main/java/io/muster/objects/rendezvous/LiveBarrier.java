@@ -3,6 +3,7 @@ package io.muster.objects.rendezvous;
 import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
@@ -66,13 +67,21 @@ public final class LiveBarrier extends Rendezvous {
         switch (call.method()) {
             case "await" -> arrive(arguments, call, true);
             case "arrive" -> arrive(arguments, call, false);
-            case "await-round" -> await(readRound(arguments), call);
+            case "await-round" -> awaitRound(readRound(arguments), call);
             case "status" -> {
                 arguments.end();
                 call.complete(withIncarnation(status()));
             }
             case "abort" -> call.complete(abort(arguments, call));
             default -> throw TYPE.noSuchMethod(call);
+        }
+    }
+
+    private void awaitRound(long wanted, Invocation call) {
+        if (!call.rules().recordsOpenedRoundsAsBytes() && resultOf(wanted) != null) {
+            call.complete(wanted);
+        } else {
+            await(wanted, call);
         }
     }
 
@@ -90,7 +99,7 @@ public final class LiveBarrier extends Rendezvous {
         if (party instanceof Long number && number >= count) {
             throw arguments.bad("PARTY must be below PARTIES, which is " + count + ", not " + number);
         }
-        if (party != null && !admit(party, partysRound, count, fixed)) {
+        if (party != null && !admit(party, partysRound, count, call.rules())) {
             call.complete(partysRound);
             return;
         }
@@ -116,7 +125,8 @@ public final class LiveBarrier extends Rendezvous {
     }
 
     /** Marks a named party as arrived, or returns false if its round has already opened. */
-    private boolean admit(Object party, long partysRound, int count, boolean fixed) {
+    private boolean admit(Object party, long partysRound, int count, LogRules rules) {
+        boolean fixed = !rules.letsPartiesChange();
         requireNotAborted(partysRound);
         if (partysRound > round) {
             throw new Refusal(Status.FAILED, "the barrier is in round " + round + ", not yet in " + partysRound);
@@ -128,6 +138,11 @@ public final class LiveBarrier extends Rendezvous {
             named.arrive(party, fixed ? Attendance.EVERY_ROUND : round);
         } else if (named.missed(party, partysRound)) {
             throw new Refusal(Status.FAILED, "round " + partysRound + " opened without '" + party + "'");
+        } else if (!named.knows(party) && rules.keepsLatestDeparted()) {
+            throw new Refusal(
+                    Status.FAILED,
+                    "round " + partysRound + " is too old: the barrier does not know whether '" + party
+                            + "' came to it");
         }
         return partysRound == round;
     }
@@ -144,14 +159,14 @@ public final class LiveBarrier extends Rendezvous {
         }
     }
 
-    private byte[] open(Context context) {
-        context.roundEnded();
+    private byte[] open(Invocation call) {
+        call.roundEnded();
         byte[] release = withIncarnation(round);
         if (isAnyAwaitedBut(round)) {
-            anonymous.wakeEach(release, context);
+            anonymous.wakeEach(release, call);
         }
-        release(round, release, context);
-        forgetArrivals();
+        release(round, release, call);
+        forgetArrivals(call.rules());
         round++;
         return release;
     }
@@ -165,19 +180,19 @@ public final class LiveBarrier extends Rendezvous {
         return result.toArray();
     }
 
-    private int abort(Arguments arguments, Context context) {
+    private int abort(Arguments arguments, Invocation call) {
         String message = "the barrier was aborted in round " + round + readReason(arguments);
         if (abortedRound == NEVER) {
             abortedRound = round;
             abortMessage = message;
         }
-        int woken = anonymous.size() + abortWaiters(message, context);
-        forgetArrivals();
+        int woken = anonymous.size() + abortWaiters(message, call);
+        forgetArrivals(call.rules());
         return woken;
     }
 
-    private void forgetArrivals() {
-        named.endRound(round, parties);
+    private void forgetArrivals(LogRules rules) {
+        named.endRound(round, parties, rules);
         anonymous.clear();
         goneOn = 0;
     }

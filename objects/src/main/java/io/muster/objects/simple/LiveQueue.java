@@ -168,6 +168,11 @@ public final class LiveQueue implements LiveObject {
     }
 
     @Override
+    public boolean resumesRestore() {
+        return true;
+    }
+
+    @Override
     public long bytes() {
         return 56 + addedBytes - removedBytes + takers.bytes();
     }

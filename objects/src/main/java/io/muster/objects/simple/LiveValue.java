@@ -137,6 +137,16 @@ public final class LiveValue implements LiveObject {
     }
 
     @Override
+    public boolean resumesRestore() {
+        return true;
+    }
+
+    @Override
+    public long dataBytes() {
+        return StoredValues.weight(stored);
+    }
+
+    @Override
     public long bytes() {
         return 40 + StoredValues.heapBytes(stored) + waiters.bytes();
     }

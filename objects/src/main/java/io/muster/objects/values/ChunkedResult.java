@@ -48,6 +48,15 @@ public final class ChunkedResult {
         return new ChunkedResult(chunks, length).withPiece(in);
     }
 
+    /** Whether the reader's bytes have the form of one of its later pieces. The reader does not move. */
+    public boolean takes(ByteReader piece) {
+        ByteReader in = new ByteReader(piece.array(), piece.position(), piece.remaining());
+        int first = in.natural();
+        return pieces() > 1
+                && first % CHUNKS_PER_PIECE == 0
+                && in.remaining() == Math.min(CHUNKS_PER_PIECE * CHUNK_BYTES, length - (long) first * CHUNK_BYTES);
+    }
+
     public ChunkedResult withPiece(ByteReader in) {
         byte[][] filled = chunks.clone();
         for (int index = in.natural(); in.hasMore() && index < filled.length; index++) {

@@ -43,6 +43,9 @@ public final class Accumulator {
 
     private long chunkBytes;
 
+    /** Fewer than all while it is being restored. */
+    private int chunksRead;
+
     /** Weak, so that it takes no room from the state: whoever keeps a result counts it. */
     private @Nullable WeakReference<byte[]> result;
 
@@ -51,6 +54,7 @@ public final class Accumulator {
         this.magnitude = magnitude;
         chunks = new Chunk[Chunk.countOf(layout)];
         flags = new byte[chunks.length];
+        chunksRead = chunks.length;
         for (int index = 0; index < chunks.length; index++) {
             chunks[index] = contents.apply(index);
             chunkBytes += chunks[index].bytes();
@@ -188,6 +192,11 @@ public final class Accumulator {
         return true;
     }
 
+    /** Whether every piece has been read. Until then it has no value, and saves only the chunks that it has. */
+    boolean isWhole() {
+        return chunksRead == chunks.length;
+    }
+
     /** The elements of an accumulator of integers that has one chunk, which must not be used again. */
     public long[] toLongs() {
         return chunks.length == 0 ? new long[0] : ((IntegerChunk) chunks[0]).values;
@@ -200,6 +209,7 @@ public final class Accumulator {
         }
         Accumulator snapshot = new Accumulator(layout, index -> chunks[index], magnitude);
         snapshot.result = result;
+        snapshot.chunksRead = chunksRead;
         return snapshot;
     }
 
@@ -219,7 +229,7 @@ public final class Accumulator {
         } else {
             out.varint(first);
         }
-        for (int index = first; index < chunks.length; index++) {
+        for (int index = first; index < chunksRead; index++) {
             if (index > first && out.size() >= full) {
                 return index;
             }
@@ -232,20 +242,26 @@ public final class Accumulator {
     public static Accumulator readFirstPiece(ByteReader in) {
         in.skip(1);
         Layout layout = Layout.read(in, in.u8());
+        int[] read = {0};
         IntFunction<Chunk> contents = index -> {
             int length = Chunk.lengthOf(layout, index);
+            read[0] += in.hasMore() ? 1 : 0;
             return (in.hasMore() ? Chunk.read(layout.type(), in, length) : Chunk.zeros(layout.type(), length))
                     .lasting();
         };
-        return new Accumulator(layout, contents, Long.MAX_VALUE);
+        Accumulator restored = new Accumulator(layout, contents, Long.MAX_VALUE);
+        restored.chunksRead = read[0];
+        return restored;
     }
 
     public void readLaterPiece(ByteReader in) {
+        result = null;
         for (int index = in.natural(); in.hasMore() && index < chunks.length; index++) {
             Chunk chunk =
                     Chunk.read(layout.type(), in, Chunk.lengthOf(layout, index)).lasting();
             chunkBytes += chunk.bytes() - chunks[index].bytes();
             chunks[index] = chunk;
+            chunksRead = index + 1;
         }
     }
 

@@ -102,7 +102,10 @@ public final class StoredValues {
 
     /** A sum of 64-bit elements that rounding leaves whole is saved as a result, since another replica may hold it so. */
     public static Object toSave(Object value) {
-        return value instanceof Accumulator sum && sum.layout().type().width() == Long.BYTES && sum.isPlain()
+        return value instanceof Accumulator sum
+                        && sum.layout().type().width() == Long.BYTES
+                        && sum.isWhole()
+                        && sum.isPlain()
                 ? of(sum.result())
                 : value;
     }
@@ -136,6 +139,17 @@ public final class StoredValues {
         return of(CommonResults.begin(piece.remaining())
                 .raw(piece.array(), piece.position(), piece.remaining())
                 .array());
+    }
+
+    /** An encoded value that is being restored, with one of its later pieces.  */
+    public static Object withPiece(Object value, ByteReader piece) {
+        if (value instanceof ChunkedResult chunked && chunked.takes(piece)) {
+            return chunked.withPiece(piece);
+        }
+        // Release 0.3.0 saved a half-restored sum as a result, if the pieces so far were plain.
+        Accumulator sum = toAccumulator(value);
+        sum.readLaterPiece(piece);
+        return sum;
     }
 
     /** The tag of a value that has no layout. */

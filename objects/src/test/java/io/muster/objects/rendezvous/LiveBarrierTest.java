@@ -94,7 +94,8 @@ class LiveBarrierTest {
             barrier.call("arrive", 1, "worker-" + round, round);
         }
         assertThat(barrier.object.bytes()).isLessThan(10 << 20);
-        assertThat(barrier.call("await", 1, "worker-0", 0)).isEqualTo(0L);
+        assertThat(barrier.call("await", 1, "worker-134464", 134_464)).isEqualTo(134_464L);
+        barrier.assertRefused(Status.FAILED, "too old", "await", 1, "worker-0", 0);
     }
 
     @Test
@@ -154,5 +155,24 @@ class LiveBarrierTest {
         byte[] release = barrier.send("await", parties, 0, 0).result;
         assertThat(release).isEqualTo(Values.result(0));
         assertThat(waiters).allMatch(waiter -> waiter.result == release);
+    }
+
+    @Test
+    void theLastPartiesToLeaveAreRememberedAndNoForgottenOneIsToldThatItPassed() {
+        FakeHost fleet = new FakeHost(LiveBarrier.TYPE);
+        int parties = 6000;
+        for (int round = 0; round < 20; round++) {
+            for (int party = 0; party < parties; party++) {
+                fleet.call("arrive", parties, round + "-" + party, round);
+            }
+            for (int left = Math.max(0, round - 65_536 / parties); left < round; left++) {
+                assertThat(fleet.call("arrive", parties, left + "-0", left)).isEqualTo((long) left);
+                assertThat(fleet.send("arrive", parties, left + "-0", left + 1).status())
+                        .isEqualTo(Status.FAILED);
+            }
+        }
+        fleet.reload();
+        assertThat(fleet.send("arrive", parties, "0-0", 1).message()).contains("too old");
+        assertThat(fleet.send("arrive", parties, "0-0", 19).message()).contains("opened without");
     }
 }

@@ -1,5 +1,6 @@
 package io.muster.state.apply;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -27,12 +28,16 @@ public final class Gate {
     private static final byte[] PAUSED = Status.LATER.result("a backup is being taken");
     private static final String UNFINISHED =
             "the cluster is being restored; if that was interrupted, run `muster restore` again";
+    private static final String NOT_WHOLE =
+            "a part of the backup could not be loaded, so the cluster stays closed: restore again";
 
     /** How far a restore has come. */
     enum Stage {
         NONE,
         BEGUN,
         LOADING,
+        /** A batch could not be loaded, so only another attempt can make the group whole. */
+        BROKEN,
         FINISHED
     }
 
@@ -120,32 +125,43 @@ public final class Gate {
         require(isRestoring() || (stage == Stage.NONE && empty), "the cluster is not empty");
         require(!isRestoring() || backup.equals(ofBackup), "the cluster holds part of another backup");
         require(newAttempt > attempt, "another restore has taken over");
-        stage = isRestoring() ? stage : Stage.BEGUN;
+        stage = isRestoring() && stage != Stage.BEGUN ? Stage.LOADING : Stage.BEGUN;
         backup = ofBackup;
         attempt = newAttempt;
         lastBatch = 0;
         fragments = new byte[0];
     }
 
-    void load(long ofAttempt, long number, byte[] bytes, boolean complete, Consumer<byte[]> loader) {
+    void load(long ofAttempt, long number, byte[] bytes, boolean complete, Consumer<byte[]> loader, LogRules rules) {
         require(ofAttempt == attempt && isRestoring(), "another restore has taken over");
-        if (number > lastBatch) {
-            require(number == lastBatch + 1, "a batch is missing");
-            stage = Stage.LOADING;
-            byte[] batch = new ByteWriter(fragments.length + bytes.length)
-                    .raw(fragments)
-                    .raw(bytes)
-                    .array();
-            if (complete) {
-                loader.accept(batch);
+        require(stage != Stage.BROKEN, NOT_WHOLE);
+        try {
+            if (number > lastBatch) {
+                loadNext(number, bytes, complete, loader);
             }
-            fragments = complete ? new byte[0] : batch;
-            lastBatch = number;
+        } catch (RuntimeException e) {
+            stage = rules.guardsRestores() ? Stage.BROKEN : stage;
+            throw e;
         }
     }
 
-    void finishRestore(long ofAttempt) {
+    private void loadNext(long number, byte[] bytes, boolean complete, Consumer<byte[]> loader) {
+        require(number == lastBatch + 1, "a batch is missing");
+        stage = Stage.LOADING;
+        byte[] batch = new ByteWriter(fragments.length + bytes.length)
+                .raw(fragments)
+                .raw(bytes)
+                .array();
+        if (complete) {
+            loader.accept(batch);
+        }
+        fragments = complete ? new byte[0] : batch;
+        lastBatch = number;
+    }
+
+    void finishRestore(long ofAttempt, LogRules rules) {
         require(ofAttempt == attempt && stage != Stage.NONE, "another restore has taken over");
+        require(!rules.guardsRestores() || (stage != Stage.BROKEN && fragments.length == 0), NOT_WHOLE);
         stage = Stage.FINISHED;
     }
 
@@ -186,7 +202,7 @@ public final class Gate {
     }
 
     boolean isRestoring() {
-        return stage == Stage.BEGUN || stage == Stage.LOADING;
+        return stage != Stage.NONE && stage != Stage.FINISHED;
     }
 
     private static void require(boolean holds, String otherwise) {

@@ -59,9 +59,16 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
                 if (full) {
                     throw new Refusal(Status.FULL, "a node is short of memory or disk: add nodes, and restore again");
                 }
-                gate.load(number(in), number(in), next(in, byte[].class), next(in, Boolean.class), loader::load);
+                gate.load(
+                        number(in),
+                        number(in),
+                        next(in, byte[].class),
+                        next(in, Boolean.class),
+                        loader::load,
+                        loader.host().rules());
             }
-            case "restore-finish" -> gate.finishRestore(number(in));
+            case "restore-finish" ->
+                gate.finishRestore(number(in), loader.host().rules());
             case "restore-cancel" -> gate.cancelRestore(number(in));
             default -> throw noSuchMethod(method);
         }

@@ -14,6 +14,7 @@ import io.muster.state.core.Slots;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.PartlyRestored;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
@@ -21,6 +22,7 @@ import io.muster.state.records.Clients;
 import io.muster.state.table.SharedResult;
 import io.muster.state.types.TypeTable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Adds an {@code Unpacker}'s pieces to a group. Loading them all again, after an interruption, gives the same data. */
 public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces namespaces, ObjectHost host) {
@@ -98,22 +100,20 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         SnapshotFormat.require(start <= Slots.ofKey(key) && Slots.ofKey(key) < end, "an object is in the wrong slot");
         StoredObject found = space.objects.find(key, name, 0, name.length);
         boolean first = in.bool();
-        if (first) {
-            if (found != null) {
-                host.delete(space, key, found, Replies.NONE);
-            }
-            ObjectType type = types.named(typeName, 0, typeName.length);
-            if (type == null) {
-                throw new MalformedException("there is no type '" + new String(typeName, UTF_8) + "'");
-            }
-            found = new StoredObject(name, type.create());
-            namespaces.snapshots.markNew(found);
-            space.objects.add(key, found);
-        }
-        StoredObject object = Objects.requireNonNull(found);
         int length = in.count();
         ByteReader part = new ByteReader(in.array(), in.skip(length), length);
         boolean last = in.bool();
+        if (first) {
+            LiveObject created = typeNamed(typeName).create();
+            found = replace(
+                    space,
+                    key,
+                    found,
+                    new StoredObject(name, last || created.resumesRestore() ? created : new PartlyRestored(created)));
+        } else if (last && found != null && found.live instanceof PartlyRestored partly) {
+            found = replace(space, key, found, new StoredObject(name, partly.object));
+        }
+        StoredObject object = Objects.requireNonNull(found);
         host.change(space, key, object, Replies.NONE, context -> {
             if (first || length > 0) {
                 object.live.restore(part);
@@ -125,6 +125,23 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         if (last && object.live instanceof LiveObject.Deferring own && own.isBlank()) {
             host.delete(space, key, object, Replies.NONE);
         }
+    }
+
+    private ObjectType typeNamed(byte[] name) {
+        ObjectType type = types.named(name, 0, name.length);
+        if (type == null) {
+            throw new MalformedException("there is no type '" + new String(name, UTF_8) + "'");
+        }
+        return type;
+    }
+
+    private StoredObject replace(NamespaceState space, long key, @Nullable StoredObject old, StoredObject object) {
+        if (old != null) {
+            host.delete(space, key, old, Replies.NONE);
+        }
+        namespaces.snapshots.markNew(object);
+        space.objects.add(key, object);
+        return object;
     }
 
     /** Moves a whole object on to this group's clock, and withdraws the calls that were waiting on it. */

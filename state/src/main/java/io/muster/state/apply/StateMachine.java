@@ -191,7 +191,8 @@ public final class StateMachine implements GroupState {
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
         host.budget.renew();
-        clocks.advance(elapsedMillis, clusterTime);
+        // What a restore has loaded keeps the time that it had left until the group opens.
+        clocks.advance(gate.isRestoring() && host.rules().guardsRestores() ? 0 : elapsedMillis, clusterTime);
         if (!gate.opensBy(clocks.now)) {
             return;
         }

@@ -53,6 +53,9 @@ public final class SnapshotFormat {
     /** Before any object, unless it is zero: {@link GroupClocks#retiredNumber}. */
     public static final int RETIRED_NUMBER = 13;
 
+    /** As {@link #OBJECT}, for one of which a restore has loaded only the parts that follow. */
+    public static final int PARTLY_RESTORED = 20;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

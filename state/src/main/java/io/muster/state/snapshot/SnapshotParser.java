@@ -32,7 +32,7 @@ final class SnapshotParser {
 
         default void retiredNumber(long number) {}
 
-        default void object(long generation, ByteReader type, byte[] name, long key) {}
+        default void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {}
 
         default void part(ByteReader part) {}
 
@@ -103,7 +103,8 @@ final class SnapshotParser {
                     namespaces.clocks.retire(readNumber(in));
                     visitor.retiredNumber(namespaces.clocks.retiredNumber);
                 }
-                case SnapshotFormat.OBJECT -> readObject(in);
+                case SnapshotFormat.OBJECT -> readObject(in, true);
+                case SnapshotFormat.PARTLY_RESTORED -> readObject(in, false);
                 case SnapshotFormat.PART -> readPart(in);
                 case SnapshotFormat.TIMER -> readTimer(in);
                 case SnapshotFormat.WAITER -> readWaiter(in);
@@ -127,7 +128,7 @@ final class SnapshotParser {
         visitor.header();
     }
 
-    private void readObject(ByteReader in) {
+    private void readObject(ByteReader in, boolean whole) {
         beginItem(SnapshotFormat.OBJECT);
         long generation = readNumber(in);
         ByteReader type = slice(in, in.count());
@@ -136,7 +137,7 @@ final class SnapshotParser {
                 ? Slots.keyIn(Slots.DIRECTORY, name, 0, name.length)
                 : Slots.keyOfName(name, 0, name.length);
         requireOwned(Slots.ofKey(key));
-        visitor.object(generation, type, name, key);
+        visitor.object(generation, type, name, key, whole);
     }
 
     private void readPart(ByteReader in) {

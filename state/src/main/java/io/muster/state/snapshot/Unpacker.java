@@ -126,10 +126,10 @@ public final class Unpacker {
         }
 
         @Override
-        public void object(long generation, ByteReader type, byte[] name, long key) {
+        public void object(long generation, ByteReader type, byte[] name, long key, boolean whole) {
             byte[] typeName = type.raw(type.remaining());
             identity = body.varint(generation).blob(typeName).blob(name).take();
-            wanted = !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
+            wanted = whole && !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
             slot = Slots.ofKey(key);
             first = true;
             timer = -1;

@@ -1,0 +1,45 @@
+package io.muster.state;
+
+import io.muster.protocol.ByteWriter;
+import io.muster.state.api.GroupState;
+import io.muster.state.snapshot.Unpacker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What a restore of some states would send. */
+public final class Pieces {
+    private Pieces() {}
+
+    public static List<byte[]> of(GroupState... states) {
+        List<byte[]> pieces = new ArrayList<>();
+        List<Unpacker> unpackers = new ArrayList<>();
+        for (GroupState state : states) {
+            unpackers.add(new Unpacker((_, _, piece) -> pieces.add(piece.toArray()), new ListSpill()));
+            Replica.drain(state.freeze()).forEach(unpackers.getLast()::add);
+        }
+        unpackers.forEach(Unpacker::finish);
+        return pieces;
+    }
+
+    public static byte[] inOneBatch(GroupState... states) {
+        ByteWriter batch = new ByteWriter();
+        of(states).forEach(batch::raw);
+        return batch.toArray();
+    }
+
+    private static final class ListSpill implements Unpacker.Spill {
+        private final List<byte[]> kept = new ArrayList<>();
+
+        @Override
+        public long put(byte[] bytes, int offset, int length) {
+            kept.add(Arrays.copyOfRange(bytes, offset, offset + length));
+            return kept.size() - 1L;
+        }
+
+        @Override
+        public byte[] get(long place) {
+            return kept.get((int) place);
+        }
+    }
+}
