@@ -92,7 +92,7 @@ record Inbound(
             case LINK_CLOSED -> router.onLinkClosedAt(peer, in.natural());
             case SNAPSHOT_CHUNK -> ifAdmitted(origin, in, () -> groups.onSnapshotChunk(peer, in));
             case SNAPSHOT_ACK -> ifAdmitted(origin, in, () -> groups.onSnapshotAck(peer, in));
-            case DIGEST -> ifAdmitted(origin, in, () -> groups.onDigest(peer, in.natural(), in.varint(), in.i64()));
+            case DIGEST -> ifAdmitted(origin, in, () -> groups.onDigest(peer, in));
             case HOUSEKEEPING -> {
                 byte[] message = in.blob();
                 if (epochs.admits(origin)) {

@@ -346,7 +346,8 @@ public final class Node {
                 outside.store().logBytes(),
                 outside.store().writtenBytes(),
                 groups.digestsCompared(),
-                groups.digestMismatches());
+                groups.digestMismatches(),
+                outside.store().outvotedCopies());
     }
 
     /** This node's replicas, for looking at. */

@@ -52,7 +52,17 @@ class PressureWatchTest {
             watch.tick(now);
         }
         NodeStatus status = new NodeStatus(
-                0, 1, List.of(), watch.pressure(), CredentialStatus.NONE, new PathCounters().snapshot(), 0, 0, 0, 0);
+                0,
+                1,
+                List.of(),
+                watch.pressure(),
+                CredentialStatus.NONE,
+                new PathCounters().snapshot(),
+                0,
+                0,
+                0,
+                0,
+                List.of());
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

@@ -94,6 +94,7 @@ public final class FakeGroup {
                 false,
                 false,
                 state.view().isRestoring(),
+                false,
                 appliedIndex,
                 calls,
                 0,

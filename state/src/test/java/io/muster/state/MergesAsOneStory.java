@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.api.HotObject;
+import io.muster.state.apply.StateMachine;
 import io.muster.state.core.Slots;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,8 @@ abstract class MergesAsOneStory {
         }
         assertThat(combine(callers)).containsOnlyNulls().hasSameSizeAs(callers);
         List.of(callers).forEach(caller -> singly.send(merge(caller, 1)));
+        // Only what they are charged may differ, since that goes by their bytes in the log.
+        List.of(group, singly).forEach(each -> ((StateMachine) each.state).namespaces().clocks.charged = 0);
         assertThat(group.digest()).isEqualTo(singly.digest());
     }
 

@@ -1,5 +1,6 @@
 package io.muster.storage;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
 
@@ -32,6 +33,12 @@ public interface Store {
     void saveRecord(int key, byte[] record);
 
     SnapshotWriter beginSnapshot(int group);
+
+    /** Begins a snapshot that is never adopted. Once finished, it stays in the folder until an operator deletes it. */
+    SnapshotWriter beginOutvotedCopy(int group);
+
+    /** The names of those files, as of a recent look. Each call asks for another while there are any. */
+    List<String> outvotedCopies();
 
     /**
      * Makes a finished snapshot the group's base, in order with the other writes. Entries up to {@code index} are

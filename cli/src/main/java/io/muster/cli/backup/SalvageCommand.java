@@ -9,6 +9,7 @@ import io.muster.node.salvage.SalvageFindings;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
+import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.ReadOnlyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.apache.commons.io.IOUtils;
@@ -34,8 +37,14 @@ public final class SalvageCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "FILE", description = "The backup to write.")
     private Path file = Path.of("");
 
-    @Parameters(index = "1..*", arity = "1..*", paramLabel = "FOLDER", description = "A node's --data folder.")
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FOLDER",
+            description = "A node's --data folder, or an outvoted-* file in one, to take its group from that.")
     private List<Path> folders = List.of();
+
+    private final Set<String> chosenFiles = new TreeSet<>();
 
     @Override
     public Integer call() throws IOException {
@@ -47,7 +56,7 @@ public final class SalvageCommand implements Callable<Integer> {
             for (Path folder : folders) {
                 disks.put(folder.toString(), new ReadOnlyDisk(folder));
             }
-            write(new Salvage(disks, states()));
+            write(new Salvage(disks, states(), chosenFiles.toArray(String[]::new)));
             return 0;
         } catch (SalvageFailure e) {
             throw CommandFailure.refused(String.valueOf(e.getMessage()));
@@ -68,7 +77,8 @@ public final class SalvageCommand implements Callable<Integer> {
         Path destination =
                 Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
         Map<Path, Path> byRealPath = new LinkedHashMap<>();
-        for (Path folder : folders) {
+        for (Path given : folders) {
+            Path folder = folderOf(given);
             Path real = folder.toRealPath();
             if (!Files.isDirectory(real)) {
                 throw new NotDirectoryException(folder.toString());
@@ -78,6 +88,16 @@ public final class SalvageCommand implements Callable<Integer> {
             byRealPath.putIfAbsent(real, folder);
         }
         folders = List.copyOf(byRealPath.values());
+    }
+
+    /** An outvoted copy is noted, and stands for its folder too. */
+    private Path folderOf(Path given) {
+        String name = String.valueOf(given.getFileName());
+        if (!FileNames.isOutvoted(name) || !Files.isRegularFile(given)) {
+            return given;
+        }
+        chosenFiles.add(name);
+        return Objects.requireNonNull(given.toAbsolutePath().getParent());
     }
 
     private void write(Salvage salvage) throws IOException {

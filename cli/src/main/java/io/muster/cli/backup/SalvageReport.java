@@ -16,6 +16,7 @@ record SalvageReport(SalvageFindings findings) {
         List<String> lines = new ArrayList<>(findings.remarks());
         List<Range> lost = groupsWith(Verdict.NO_COPY);
         List<Range> old = groupsWith(Verdict.PERHAPS_OLD);
+        List<Range> disputed = groupsWith(Verdict.DISPUTED);
         Range directory = findings.ranges().getLast();
         if (!lost.isEmpty()) {
             lines.add("Missing: no folder has a copy of " + describe(lost)
@@ -25,10 +26,14 @@ record SalvageReport(SalvageFindings findings) {
             lines.add("May be missing: the latest acknowledged calls in " + describe(old)
                     + ". Too few of their replicas' folders are here and sound." + whereElse(old));
         }
+        if (!disputed.isEmpty()) {
+            lines.add(
+                    "May be missing: acknowledged calls in " + describe(disputed) + ", whose replicas have differed.");
+        }
         if (directory.verdict() == Verdict.NO_COPY) {
             lines.add("Missing: the directory, which has the namespaces' names and times to live."
                     + whereElse(List.of(directory)));
-        } else if (directory.verdict() == Verdict.PERHAPS_OLD) {
+        } else if (directory.verdict() != Verdict.WHOLE) {
             lines.add("May be missing: the latest namespaces that were created or dropped."
                     + whereElse(List.of(directory)));
         }
@@ -37,7 +42,7 @@ record SalvageReport(SalvageFindings findings) {
                     + String.join(", ", findings.renamedNamespaces()) + ".");
         }
         lines.add(
-                lost.isEmpty() && old.isEmpty()
+                lost.isEmpty() && old.isEmpty() && disputed.isEmpty()
                         ? "No acknowledged call to an object is missing, if these are the folders that the nodes last ran on."
                         : "Start unfinished runs afresh: a missing call can run again, and a checkpoint can be ahead of the objects.");
         lines.add("A call that got no answer is either in the backup, with its record, or not at all.");

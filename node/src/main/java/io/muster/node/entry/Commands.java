@@ -17,7 +17,7 @@ public final class Commands {
     /** Varint slot: the first of the new group. Since version 4, a {@link #MARK} follows. */
     public static final int SPLIT = Entry.SPLIT;
 
-    /** Every replica takes its digest here. */
+    /** Every replica takes its digest here. Since version 4, the fields of an {@link Audit} follow. */
     public static final int AUDIT = CALLS + 2;
 
     /** As {@link #OUTCOMES}, with no mark. Only replayed. */
@@ -116,7 +116,20 @@ public final class Commands {
         return RULES_BY_VERSION[Math.max(mark, 1) - 1];
     }
 
-    public static byte[] audit() {
-        return new byte[] {AUDIT};
+    /**
+     * An {@link #AUDIT} entry.
+     *
+     * @param primary the node that logged it, or -1 if it does not say
+     * @param ofFaults whether the replicas compare only their counts of faults, which takes no time
+     */
+    public record Audit(int primary, boolean ofFaults) {
+        public static Audit read(Entry entry) {
+            ByteReader in = entry.body();
+            return in.hasMore() ? new Audit(in.natural(), in.bool()) : new Audit(-1, false);
+        }
+
+        public byte[] encode() {
+            return new ByteWriter().u8(AUDIT).varint(primary).bool(ofFaults).toArray();
+        }
     }
 }

@@ -133,6 +133,11 @@ public final class LazyState {
         return lastSize;
     }
 
+    /** It counts every call whose answer has reached the node thread, and perhaps not those that are owed. */
+    public long faults() {
+        return state.view().faults();
+    }
+
     /** No call changes it. */
     public int end() {
         return state.end();

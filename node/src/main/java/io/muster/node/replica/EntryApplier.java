@@ -91,7 +91,7 @@ final class EntryApplier {
                 case Commands.SPLIT -> splits.applySplit(entry);
                 case Commands.LEGACY_CEDE -> splits.applyCession(entry);
                 case Commands.OUTCOMES, Commands.LEGACY_OUTCOMES -> applyOutcomes(Commands.Outcomes.read(entry));
-                case Commands.AUDIT -> groups.snapshots.audit(group);
+                case Commands.AUDIT -> group.audit.apply(Commands.Audit.read(entry), index);
                 default ->
                     invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);
             }
@@ -130,6 +130,7 @@ final class EntryApplier {
     }
 
     private Replies replies() {
-        return group.isPrimary() ? services.replies() : Replies.NONE;
+        Primary primary = group.primary();
+        return primary == null ? Replies.NONE : primary.answers;
     }
 }

@@ -98,6 +98,11 @@ public final class GroupReplica {
         return state != null && state.isBusy();
     }
 
+    /** Whether the state, as far as it has been applied, may give answers. */
+    boolean isVouchedFor() {
+        return state != null && audit.vouchesFor(state.faults());
+    }
+
     LazyState lazyState() {
         return Objects.requireNonNull(state);
     }
@@ -110,6 +115,15 @@ public final class GroupReplica {
         groups.activate(this);
         Leader leader = replica.leader();
         return leader != null && leader.handOver(node);
+    }
+
+    /** Does nothing unless this is the primary, and another voter is fit to lead. */
+    void handOverToAnyFit() {
+        for (int voter : replica.log().membership().voters()) {
+            if (voter != services.self() && handOver(voter)) {
+                return;
+            }
+        }
     }
 
     public void split(int slot) {
@@ -134,6 +148,7 @@ public final class GroupReplica {
                 replica.hardState().lost() || groups.trust.isRefused(),
                 groups.trust.isCopy(),
                 size.restoring(),
+                audit.differs(),
                 applier.index,
                 callsServed,
                 size.objects(),
@@ -209,6 +224,7 @@ public final class GroupReplica {
     void tick() {
         replica.tick();
         noticeLeadership();
+        audit.tick();
         missedTick = isBusy();
         if (primary != null && !missedTick) {
             primary.tick(state());

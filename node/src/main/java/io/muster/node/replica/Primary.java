@@ -26,6 +26,11 @@ final class Primary {
     /** Audits read the whole state, so they come more rarely on a node that holds much. */
     private static final long AUDITED_BYTES_PER_MILLI = 5_000;
 
+    /** Replicas that differ are compared so many times as often, even if nothing changes. */
+    private static final int HASTE_WHILE_DIFFERING = 12;
+
+    private static final long FAULT_AUDIT_MILLIS = 500;
+
     /** Smaller runs of calls are taken while bulk has filled the node's log, so that they need not wait behind it. */
     static final int BULK_BYTES = 16 << 10;
 
@@ -33,6 +38,7 @@ final class Primary {
     final FollowerOffers offers = new FollowerOffers();
     final FollowerLags lags = new FollowerLags();
     final HeldCalls held;
+    final VouchedReplies answers;
 
     private final ReplicaServices services;
     private final GroupReplica group;
@@ -50,6 +56,8 @@ final class Primary {
     private long readBytes;
 
     private long nextAuditAt;
+    private long lastAuditAt;
+    private long nextFaultAuditAt;
     private long auditedIndex;
     private long nextLeaseCheckAt;
 
@@ -59,6 +67,7 @@ final class Primary {
         this.services = services;
         this.group = group;
         this.leader = leader;
+        answers = new VouchedReplies(services.replies(), group);
         lookup = new RetryLookup(services.replies());
         proposer = new Proposer(services, group, leader, this::room);
         held = proposer.held;
@@ -75,7 +84,7 @@ final class Primary {
     /** The bytes of reads are kept, and must not change. */
     void accept(int from, Envelopes.Kind kind, byte[] bytes, int offset, int length) {
         if (kind == Envelopes.Kind.COMBINED
-                && !group.isBusy()
+                && mayLookUp()
                 && lookup.answersTotals(group.state(), bytes, offset, length)) {
             return;
         }
@@ -93,7 +102,7 @@ final class Primary {
             retries.add(new BulkCalls.Run(bytes, offset, length));
             readBytes += length;
         } else {
-            sift(kind == Envelopes.Kind.RETRIES && !group.isBusy(), busy, bytes, offset, length);
+            sift(kind == Envelopes.Kind.RETRIES && mayLookUp(), busy, bytes, offset, length);
         }
         services.memory().onQueued(queuedBytes() - queuedBefore);
         proposer.proposeIfFull();
@@ -109,14 +118,16 @@ final class Primary {
         // The log may hold a later time than any node has kept, and the group would refuse stamps from before it.
         services.clock().observe(state.clusterTime());
         proposer.onApplied();
+        answers.releaseVouched();
         while (!retries.isEmpty()) {
             BulkCalls.Run run = retries.removeFirst();
             readBytes -= run.length();
-            sift(true, false, run.bytes(), run.offset(), run.length());
+            sift(mayLookUp(), false, run.bytes(), run.offset(), run.length());
         }
         int served = 0;
         long confirmed = reads.isEmpty() ? 0 : leader.confirmedRound();
         while (!reads.isEmpty()
+                && group.isVouchedFor()
                 && reads.getFirst().round() <= confirmed
                 && reads.getFirst().index() <= group.appliedIndex()) {
             Reads run = reads.removeFirst();
@@ -137,14 +148,27 @@ final class Primary {
         long lastIndex = group.replica.log().lastIndex();
         if (group.appliedIndex() == lastIndex && state.view().millisUntilDue() <= now - proposer.lastProposalAt()) {
             proposer.proposeGathered();
-        } else if (now >= nextAuditAt && lastIndex > auditedIndex) {
-            leader.propose(Commands.audit());
+        } else if (group.audit.differs()
+                ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING
+                : now >= nextAuditAt && lastIndex > auditedIndex) {
+            leader.propose(new Commands.Audit(services.self(), false).encode());
             auditedIndex = lastIndex + 1;
-            nextAuditAt = now
-                    + Math.max(
-                            services.settings().auditMillis(),
-                            services.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
+            lastAuditAt = now;
+            nextAuditAt = now + auditMillis();
         }
+        if (!group.isVouchedFor() && now >= nextFaultAuditAt) {
+            leader.propose(new Commands.Audit(services.self(), true).encode());
+            nextFaultAuditAt = now + FAULT_AUDIT_MILLIS;
+        }
+    }
+
+    private long auditMillis() {
+        return Math.max(services.settings().auditMillis(), services.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
+    }
+
+    /** Otherwise a retry goes through the log. Asking for the state first has it apply what it owes. */
+    private boolean mayLookUp() {
+        return !group.isBusy() && group.audit.vouchesFor(group.state().view().faults());
     }
 
     void split(int slot) {

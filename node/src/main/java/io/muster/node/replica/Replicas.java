@@ -41,6 +41,7 @@ public final class Replicas {
     private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
 
     private static final long FAR_BEHIND_ENTRIES = 64;
+    private static final long LOOK_FOR_COPIES_MILLIS = 1000;
 
     public final ReplicaTrust trust;
 
@@ -61,6 +62,7 @@ public final class Replicas {
 
     private final List<GroupReplica> active = new ArrayList<>();
     private @Nullable GroupLoader loader;
+    private long nextLookForCopiesAt;
 
     public Replicas(ReplicaServices services) {
         this.services = services;
@@ -178,10 +180,11 @@ public final class Replicas {
         snapshots.onAck(from, in);
     }
 
-    public void onDigest(int from, int id, long index, long digest) {
-        GroupReplica group = find(id);
+    public void onDigest(int from, ByteReader in) {
+        GroupReplica group = find(in.natural());
+        DigestAudit.Finding finding = DigestAudit.Finding.read(in);
         if (group != null) {
-            group.audit.onDigest(from, index, digest);
+            group.audit.onFinding(from, finding);
         }
     }
 
@@ -221,6 +224,10 @@ public final class Replicas {
         services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
         throttle.review(all(), now);
         KeptLogs.trim(all(), services);
+        if (now >= nextLookForCopiesAt) {
+            nextLookForCopiesAt = now + LOOK_FOR_COPIES_MILLIS;
+            services.store().outvotedCopies(); // So that a status knows of one that the operator has deleted.
+        }
         snapshots.tick();
     }
 

@@ -313,7 +313,7 @@ final class Snapshots {
         }
     }
 
-    private void start(GroupReplica group, Supplier<SnapshotJob> job) {
+    void start(GroupReplica group, Supplier<SnapshotJob> job) {
         cancel(jobOf(group));
         jobs.add(job.get());
     }

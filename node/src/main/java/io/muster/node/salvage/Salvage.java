@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,19 @@ public final class Salvage {
     private final List<SurveyedFolder> folders = new ArrayList<>();
     private final List<SurveyedFolder> oldCopies = new ArrayList<>();
     private final List<Copy> copies = new ArrayList<>();
+    private final List<Copy> outvoted = new ArrayList<>();
+    private final List<Copy> chosen = new ArrayList<>();
     private final List<String> remarks = new ArrayList<>();
     private final Reconciliation reconciliation = new Reconciliation();
     private final ClusterMap map;
 
-    /** Reads the folders, which are given by name, or throws {@link SalvageFailure}. */
-    public Salvage(Map<String, ? extends Disk> disks, GroupState.Factory states) throws IOException {
+    /**
+     * Reads the folders, which are given by name, or throws {@link SalvageFailure}.
+     *
+     * @param chosenFiles the names of outvoted copies in those folders, to be taken in place of the latest
+     */
+    public Salvage(Map<String, ? extends Disk> disks, GroupState.Factory states, String... chosenFiles)
+            throws IOException {
         this.states = states;
         for (Map.Entry<String, ? extends Disk> disk : disks.entrySet()) {
             try {
@@ -57,6 +65,7 @@ public final class Salvage {
             copies.addAll(folder.copies());
             folder.damage().forEach(damage -> remarks.add(folder.name() + " is damaged: " + damage + "."));
         }
+        findOutvoted(Set.of(chosenFiles));
         if (copies.isEmpty()) {
             throw new SalvageFailure(
                     ("no folder holds any data that can be read. " + String.join(" ", remarks)).strip());
@@ -146,6 +155,28 @@ public final class Salvage {
         }
     }
 
+    private void findOutvoted(Set<String> chosenFiles) {
+        Set<String> missing = new TreeSet<>(chosenFiles);
+        for (SurveyedFolder folder : folders) {
+            folder.outvoted().forEach((file, copy) -> {
+                outvoted.add(copy);
+                copies.add(copy);
+                missing.remove(file);
+                if (chosenFiles.contains(file)) {
+                    chosen.add(copy);
+                }
+                remarks.add(folder.name() + " keeps " + file + ", a copy of group " + copy.group()
+                        + " that its peers outvoted. "
+                        + (chosenFiles.contains(file)
+                                ? "It is taken, and lacks the calls since."
+                                : "To take it, give that file as well."));
+            });
+        }
+        if (!missing.isEmpty()) {
+            throw new SalvageFailure("cannot read " + String.join(", ", missing));
+        }
+    }
+
     private NavigableSet<Integer> bounds() {
         NavigableSet<Integer> bounds = new TreeSet<>(List.of(Slots.DIRECTORY, Slots.DIRECTORY + 1));
         copies.forEach(copy -> bounds.addAll(List.of(copy.group(), copy.end())));
@@ -156,7 +187,9 @@ public final class Salvage {
     private @Nullable Copy latestCopyOf(int slot) {
         return copies.stream()
                 .filter(copy -> copy.covers(slot))
-                .max(Comparator.comparing(Copy::recency))
+                .max(Comparator.<Copy, Boolean>comparing(chosen::contains)
+                        .thenComparing(Copy::recency)
+                        .thenComparing(copy -> !outvoted.contains(copy)))
                 .orElse(null);
     }
 
@@ -167,6 +200,9 @@ public final class Salvage {
                 : map.groupOwning(start).nodes();
         if (best == null) {
             return new Range(start, end, Verdict.NO_COPY, planned);
+        }
+        if (outvoted.stream().anyMatch(copy -> copy.group() < end && start < copy.end())) {
+            return new Range(start, end, Verdict.DISPUTED, List.of());
         }
         long witnesses = best.voters().stream()
                 .filter(node -> hasAllOf(node, best.group()))

@@ -19,6 +19,8 @@ public record SalvageFindings(
         WHOLE,
         /** Its state at some instant, after which more calls may have been acknowledged. */
         PERHAPS_OLD,
+        /** Its replicas once differed, and either side may have acknowledged calls that the other lacks. */
+        DISPUTED,
         NO_COPY
     }
 

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One node's folder, and the copies that it turns out to hold when each is loaded. */
@@ -19,6 +20,7 @@ final class SurveyedFolder {
     private final NodeIdentity identity;
     private final Map<Integer, byte[]> records;
     private final List<Copy> copies = new ArrayList<>();
+    private final Map<String, Copy> outvoted = new TreeMap<>();
     private final List<String> damage = new ArrayList<>();
     private final Set<Integer> soundGroups = new HashSet<>();
 
@@ -45,6 +47,11 @@ final class SurveyedFolder {
         return copies;
     }
 
+    /** Those that the node kept when its peers outvoted them, by the names of their files. */
+    Map<String, Copy> outvoted() {
+        return outvoted;
+    }
+
     List<String> damage() {
         return damage;
     }
@@ -56,7 +63,7 @@ final class SurveyedFolder {
 
     void survey(GroupState.Factory states, Consumer<GroupState> onState) throws IOException {
         StoredReplicas latest = new StoredReplicas(identity, remains.latestWholeState(), states);
-        List<String> failures = findCopies(latest, onState);
+        List<String> failures = findCopies(latest, onState, copies::add);
         String logDamage = remains.damage();
         if (logDamage != null) {
             damage.add(logDamage);
@@ -66,13 +73,19 @@ final class SurveyedFolder {
         }
         if (!damage.isEmpty() || remains.hasFilesSetAside()) {
             for (FrozenStore fragment : remains.fragments()) {
-                findCopies(new StoredReplicas(identity, fragment, states), onState);
+                findCopies(new StoredReplicas(identity, fragment, states), onState, copies::add);
+            }
+        }
+        for (String file : remains.outvotedCopies()) {
+            StoredReplicas kept = new StoredReplicas(identity, remains.outvotedCopy(file), states);
+            if (!findCopies(kept, onState, copy -> outvoted.put(file, copy)).isEmpty()) {
+                damage.add("its " + file + " cannot be read");
             }
         }
     }
 
     /** Returns what could not be loaded. */
-    private List<String> findCopies(StoredReplicas source, Consumer<GroupState> onState) {
+    private List<String> findCopies(StoredReplicas source, Consumer<GroupState> onState, Consumer<Copy> onCopy) {
         List<String> failures = new ArrayList<>();
         for (int root : source.roots()) {
             try {
@@ -82,7 +95,7 @@ final class SurveyedFolder {
                 }
                 for (StoredReplicas.Loaded replica : family) {
                     GroupState state = replica.state();
-                    copies.add(new Copy(
+                    onCopy.accept(new Copy(
                             this, source, root, state.start(), state.end(), replica.recency(), replica.voters()));
                     onState.accept(state);
                 }

@@ -4,6 +4,7 @@ import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Membership;
+import io.muster.storage.disk.FileNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
+ * @param outvotedCopies the files in its folder that hold replicas which their peers outvoted
  */
 public record NodeStatus(
         int node,
@@ -28,7 +30,8 @@ public record NodeStatus(
         long logBytes,
         long logBytesWritten,
         long digestsCompared,
-        long digestMismatches) {
+        long digestMismatches,
+        List<String> outvotedCopies) {
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -41,12 +44,22 @@ public record NodeStatus(
 
     /** What an operator should know of these nodes, though the cluster may be healthy. */
     public static List<String> warningsOf(Collection<NodeStatus> nodes) {
-        return nodes.stream()
-                .sorted(Comparator.comparingInt(NodeStatus::node))
+        List<NodeStatus> inOrder =
+                nodes.stream().sorted(Comparator.comparingInt(NodeStatus::node)).toList();
+        Stream<String> strains = inOrder.stream()
                 .flatMap(status -> Stream.concat(
                                 status.credentials.warnings().stream(), status.pressure.warnings().stream())
-                        .map(warning -> "node " + status.node + " " + warning))
+                        .map(warning -> "node " + status.node + " " + warning));
+        return Stream.concat(inOrder.stream().flatMap(NodeStatus::describeOutvoted), strains)
                 .toList();
+    }
+
+    private Stream<String> describeOutvoted() {
+        return outvotedCopies.stream()
+                .map(
+                        file -> "node " + node + " keeps " + file + " in its data folder: its replica of group "
+                                + FileNames.outvotedGroup(file)
+                                + " differed from the others, which may lack confirmed calls. `muster salvage` can read the file; delete it to end this warning");
     }
 
     public byte[] encode() {
@@ -57,11 +70,10 @@ public record NodeStatus(
         for (PathEvent event : PathEvent.values()) {
             out.varint(count(event));
         }
-        return out.varint(logBytes)
-                .varint(logBytesWritten)
-                .varint(digestsCompared)
-                .varint(digestMismatches)
-                .toArray();
+        out.varint(logBytes).varint(logBytesWritten).varint(digestsCompared).varint(digestMismatches);
+        out.varint(outvotedCopies.size());
+        outvotedCopies.forEach(out::text);
+        return out.toArray();
     }
 
     public static NodeStatus decode(byte[] bytes) {
@@ -82,7 +94,8 @@ public record NodeStatus(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                in.varint());
+                in.varint(),
+                Stream.generate(in::text).limit(in.count()).toList());
     }
 
     private static Map<PathEvent, Long> readEvents(ByteReader in) {
@@ -103,6 +116,7 @@ public record NodeStatus(
         out.bool(report.lost())
                 .bool(report.copied())
                 .bool(report.restoring())
+                .bool(report.differs())
                 .varint(report.appliedIndex())
                 .varint(report.calls());
         out.varint(report.objects()).varint(report.waiters()).varint(report.bytes());
@@ -120,6 +134,7 @@ public record NodeStatus(
                 Membership.readNodes(in),
                 in.bool(),
                 Membership.readNodes(in),
+                in.bool(),
                 in.bool(),
                 in.bool(),
                 in.bool(),

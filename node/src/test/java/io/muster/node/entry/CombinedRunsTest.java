@@ -16,6 +16,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.StateMachine;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
@@ -196,6 +197,8 @@ class CombinedRunsTest {
             GroupStates states = new GroupStates(BuiltInTypes.all(), 1000);
             GroupState state = states.empty(0, Slots.COUNT);
             entries.forEach(entry -> new CallRuns().run(state, entry, 0, entry.length, this));
+            // What calls are charged goes by their bytes in the log, so it alone may differ.
+            ((StateMachine) state).namespaces().clocks.charged = 0;
             GroupState.Snapshot snapshot = state.freeze();
             GroupState.Restorer restorer = states.restorer();
             for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {

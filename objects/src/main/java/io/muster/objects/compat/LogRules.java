@@ -92,11 +92,6 @@ public enum LogRules {
         return isSince(3);
     }
 
-    /** Before, a barrier's {@code await-round} of a round that had opened was recorded as a number. */
-    public boolean recordsOpenedRoundsAsBytes() {
-        return isSince(3);
-    }
-
     /** Before, {@link OldSizeLimits} held. */
     public boolean takesLargeValues() {
         return isSince(3);
@@ -150,6 +145,11 @@ public enum LogRules {
 
     /** Before, a group's clock ran while it was restored, and it opened though a batch had failed. */
     public boolean guardsRestores() {
+        return isSince(4);
+    }
+
+    /** Before, an exception in an object's code left no trace but its call's result, so no replica could ask about it. */
+    public boolean countsFaults() {
         return isSince(4);
     }
 }

@@ -67,21 +67,13 @@ public final class LiveBarrier extends Rendezvous {
         switch (call.method()) {
             case "await" -> arrive(arguments, call, true);
             case "arrive" -> arrive(arguments, call, false);
-            case "await-round" -> awaitRound(readRound(arguments), call);
+            case "await-round" -> await(readRound(arguments), call);
             case "status" -> {
                 arguments.end();
                 call.complete(withIncarnation(status()));
             }
             case "abort" -> call.complete(abort(arguments, call));
             default -> throw TYPE.noSuchMethod(call);
-        }
-    }
-
-    private void awaitRound(long wanted, Invocation call) {
-        if (!call.rules().recordsOpenedRoundsAsBytes() && resultOf(wanted) != null) {
-            call.complete(wanted);
-        } else {
-            await(wanted, call);
         }
     }
 

@@ -67,6 +67,11 @@ public final class ClusterHealth {
         }
         List<String> problems = new ArrayList<>();
         counts.forEach((trouble, count) -> problems.add(count + (count == 1 ? " group " : " groups ") + trouble));
+        replicasByGroup.forEach((group, replicas) -> {
+            if (replicas.values().stream().anyMatch(ReplicaReport::differs)) {
+                problems.add("the replicas of " + nameOf(group) + " differ, which is a bug");
+            }
+        });
         if (problems.isEmpty() && !map.isSettled()) {
             problems.add("placement is being planned");
         }

@@ -13,6 +13,7 @@ import java.util.List;
  * @param lost whether the replica is known to have lost data and has not been refilled
  * @param copied whether the node's files are a copy that nothing has yet shown to be current
  * @param restoring whether a restore has closed the group and not yet opened it
+ * @param differs whether an audit has found the group's replicas to differ, and none since has found them equal
  * @param calls calls and reads served as primary since the node started
  */
 public record ReplicaReport(
@@ -29,6 +30,7 @@ public record ReplicaReport(
         boolean lost,
         boolean copied,
         boolean restoring,
+        boolean differs,
         long appliedIndex,
         long calls,
         long objects,

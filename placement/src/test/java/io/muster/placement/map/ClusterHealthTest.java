@@ -212,6 +212,7 @@ class ClusterHealthTest {
                 lost,
                 false,
                 restoring,
+                false,
                 0,
                 0,
                 0,

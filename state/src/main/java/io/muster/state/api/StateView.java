@@ -30,6 +30,9 @@ public interface StateView {
     /** Whether a restore has begun and not finished, so that the group takes no calls. */
     boolean isRestoring();
 
+    /** How often objects' code has thrown while the log was applied. Unlike the rest, it may be asked of a busy state. */
+    long faults();
+
     /** An estimate of the heap held, in constant time. */
     long bytes();
 

@@ -242,6 +242,11 @@ public final class ObjectHost implements Invocation {
         }
     }
 
+    /** Notes an exception that no code should throw. Its cause may be this replica's alone. */
+    void countFault() {
+        clocks.faults += rules().countsFaults() ? 1 : 0;
+    }
+
     /** Drops the pointers kept from the last call, so that what was deleted can be collected. */
     void letGo() {
         space = null;
@@ -409,6 +414,7 @@ public final class ObjectHost implements Invocation {
         } catch (MalformedException e) {
             throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + name + "': " + e.getMessage());
         } catch (RuntimeException e) {
+            countFault();
             // Not its message, which the JVM leaves out once code is compiled, and so differs between replicas.
             throw new Refusal(
                     Status.FAILED, "'" + name + "' threw " + e.getClass().getName());
@@ -424,6 +430,7 @@ public final class ObjectHost implements Invocation {
         try {
             return target.live.withdraw(number, this);
         } catch (RuntimeException e) {
+            countFault();
             wake(
                     number,
                     Status.FAILED.result("withdrawing threw " + e.getClass().getName()));
@@ -436,6 +443,7 @@ public final class ObjectHost implements Invocation {
             target.live.onTime(this);
         } catch (RuntimeException e) {
             // There is no caller to tell, and stopping would stop every replica, again on each replay.
+            countFault();
             timerChanged = false;
         }
     }

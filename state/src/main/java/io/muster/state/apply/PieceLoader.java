@@ -56,10 +56,11 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
                     load(slot, piece);
                 }
             }
-        } catch (MalformedException e) {
-            throw e;
         } catch (RuntimeException e) {
-            throw new MalformedException("loading threw " + e.getClass().getName());
+            host.countFault();
+            throw e instanceof MalformedException
+                    ? e
+                    : new MalformedException("loading threw " + e.getClass().getName());
         } finally {
             host.letGo();
         }

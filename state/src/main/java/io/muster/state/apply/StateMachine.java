@@ -133,9 +133,11 @@ public final class StateMachine implements GroupState {
                     replies);
             return;
         }
+        long faults = clocks.faults; // Only this replica runs the read, so it must leave no trace even if it throws.
         host.account.setReading(true);
         dispatcher.read(envelope, replies);
         host.account.setReading(false);
+        clocks.faults = faults;
     }
 
     @Override

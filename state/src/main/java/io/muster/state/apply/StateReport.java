@@ -65,6 +65,11 @@ record StateReport(
     }
 
     @Override
+    public long faults() {
+        return namespaces.clocks.faults;
+    }
+
+    @Override
     public long bytes() {
         return namespaces.bytes();
     }

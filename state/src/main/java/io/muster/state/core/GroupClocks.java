@@ -29,6 +29,9 @@ public final class GroupClocks {
     /** The bytes that {@code RoomAccount} has charged calls. A snapshot has it in an entry of its own. */
     public long charged;
 
+    /** How often objects' code has thrown while the log was applied. A replica that counts more than its peers is wrong. */
+    public long faults;
+
     public GroupClocks(long forgetAfterMillis) {
         this.forgetAfterMillis = forgetAfterMillis;
     }
@@ -50,6 +53,7 @@ public final class GroupClocks {
         copy.nextNumber = nextNumber;
         copy.retiredNumber = retiredNumber;
         copy.charged = charged;
+        copy.faults = faults;
         return copy;
     }
 

@@ -56,6 +56,9 @@ public final class SnapshotFormat {
     /** As {@link #OBJECT}, for one of which a restore has loaded only the parts that follow. */
     public static final int PARTLY_RESTORED = 20;
 
+    /** Before any object, unless it is zero: {@link GroupClocks#faults}. */
+    public static final int FAULTS = 21;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

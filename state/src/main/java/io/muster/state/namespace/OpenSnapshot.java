@@ -69,9 +69,11 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         if (namespaces.clocks.retiredNumber > 0) {
             out.u8(SnapshotFormat.RETIRED_NUMBER).varint(namespaces.clocks.retiredNumber);
         }
-        digest = Hashes.of(out.array(), 0, out.size());
-        // Outside the digest, which is the same whether merges were applied together or one by one.
+        if (namespaces.clocks.faults > 0) {
+            out.u8(SnapshotFormat.FAULTS).varint(namespaces.clocks.faults);
+        }
         out.u8(SnapshotFormat.CHARGED).varint(namespaces.clocks.charged);
+        digest = Hashes.of(out.array(), 0, out.size());
         for (NamespaceState space : namespaces.all()) {
             tables.add(new Table(space.generation, space.objects));
             tables.add(new Table(space.generation, space.clients.table));

@@ -3,6 +3,7 @@ package io.muster.state.records;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
 
 /**
@@ -84,6 +85,17 @@ public final class CallRecord {
         }
         set(result.length, pack(result, 0));
         rest = (int) pack(result, Long.BYTES);
+    }
+
+    /** Gives a packed result that is one number the form {@link #LONG}, in which it is the same answer. */
+    void preferLong() {
+        if (form <= MAX_PACKED && (byte) value == Status.OK.code() && (byte) (value >> Byte.SIZE) == Values.LONG) {
+            ByteReader in = new ByteReader(unpack(), 2, form - 2);
+            long number = in.signed();
+            if (!in.hasMore()) {
+                set(LONG, number);
+            }
+        }
     }
 
     /** Whether a named client took the call back, so that it has not been made. */

@@ -10,6 +10,7 @@ public final class FileNames {
 
     private static final String SEGMENT_PREFIX = "log-";
     private static final String SET_ASIDE_PREFIX = "damaged-";
+    private static final String OUTVOTED_PREFIX = "outvoted-";
     private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
     private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
@@ -46,6 +47,24 @@ public final class FileNames {
 
     public static String beforeSetAside(String name) {
         return name.substring(SET_ASIDE_PREFIX.length());
+    }
+
+    /** The name under which a snapshot is kept for salvage. */
+    public static String outvoted(String snapshot) {
+        return OUTVOTED_PREFIX + snapshot;
+    }
+
+    public static String beforeOutvoted(String name) {
+        return name.substring(OUTVOTED_PREFIX.length());
+    }
+
+    public static boolean isOutvoted(String name) {
+        return name.startsWith(OUTVOTED_PREFIX)
+                && SNAPSHOT.matcher(beforeOutvoted(name)).matches();
+    }
+
+    public static int outvotedGroup(String name) {
+        return snapshotGroup(beforeOutvoted(name));
     }
 
     public static boolean isSegment(String name) {

@@ -52,6 +52,16 @@ public final class FrozenStore implements Store {
     }
 
     @Override
+    public SnapshotWriter beginOutvotedCopy(int group) {
+        return beginSnapshot(group);
+    }
+
+    @Override
+    public List<String> outvotedCopies() {
+        return List.of();
+    }
+
+    @Override
     public void adopt(int group, SnapshotWriter finished, long index, boolean keepLater) {}
 
     @Override

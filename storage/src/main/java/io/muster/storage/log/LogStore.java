@@ -28,6 +28,7 @@ public final class LogStore implements Store {
     private final StoreSettings settings;
     private final WriterThreads workers;
     private final FreeSpace freeSpace;
+    private final OutvotedCopies outvoted;
     private final SplittableRandom random;
 
     private LogIndex logIndex = new LogIndex();
@@ -46,6 +47,7 @@ public final class LogStore implements Store {
         this.settings = settings;
         this.workers = new WriterThreads(threads);
         this.freeSpace = new FreeSpace(disk);
+        this.outvoted = new OutvotedCopies(disk, workers);
         this.random = new SplittableRandom(random.nextLong());
     }
 
@@ -59,6 +61,7 @@ public final class LogStore implements Store {
             logIndex = recovery.logIndex();
             var segments = new Segments(disk, settings, workers, freeSpace, random.split(), lineage);
             Contents contents = recovery.resume(segments);
+            outvoted.look();
             writer = new LogWriter(segments, workers, this::onSynced);
             return contents;
         } catch (IOException e) {
@@ -89,6 +92,20 @@ public final class LogStore implements Store {
 
     @Override
     public SnapshotWriter beginSnapshot(int group) {
+        return newSnapshot(group);
+    }
+
+    @Override
+    public SnapshotWriter beginOutvotedCopy(int group) {
+        return newSnapshot(group).keptAmong(outvoted);
+    }
+
+    @Override
+    public List<String> outvotedCopies() {
+        return outvoted.names();
+    }
+
+    private SnapshotFile newSnapshot(int group) {
         return new SnapshotFile(
                 disk, workers, freeSpace, settings.snapshotSyncBytes(), group, Framing.randomNonZero(random));
     }

@@ -7,6 +7,7 @@ import io.muster.storage.disk.UnwritableDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -64,7 +65,7 @@ public final class SalvageReader {
      * may lack a group's first entries.
      */
     public List<FrozenStore> fragments() throws IOException {
-        Disk all = new WithFilesSetAside(disk, files);
+        Disk all = withFilesSetAside();
         List<String> names = all.list();
         List<FrozenStore> fragments = new ArrayList<>();
         for (Replay stretch : new LogScan(all, names, null).chains()) {
@@ -72,28 +73,49 @@ public final class SalvageReader {
         }
         for (String name : names) {
             if (FileNames.holdsData(name) && !FileNames.isSegment(name)) {
-                try (var file = all.open(name)) {
-                    Replay alone = new Replay();
-                    FilePosition end = new FilePosition(FileNames.snapshotSalt(name), file.size());
-                    alone.logIndex().snapshots().put(FileNames.snapshotGroup(name), end);
-                    fragments.add(new FrozenStore(all, names, alone));
-                }
+                fragments.add(snapshotAlone(all, name));
             }
         }
         return fragments;
     }
 
-    /** Shows the files that were set aside under the names that they had. */
-    private static final class WithFilesSetAside extends UnwritableDisk {
-        private final Disk disk;
-        private final NavigableMap<String, String> realNames = new TreeMap<>();
+    /** The files that hold replicas which their peers outvoted. */
+    public List<String> outvotedCopies() {
+        return files.stream().filter(FileNames::isOutvoted).toList();
+    }
 
-        WithFilesSetAside(Disk disk, List<String> files) {
+    public FrozenStore outvotedCopy(String name) throws IOException {
+        return snapshotAlone(
+                new Renamed(disk, Map.of(FileNames.beforeOutvoted(name), name)), FileNames.beforeOutvoted(name));
+    }
+
+    private static FrozenStore snapshotAlone(Disk disk, String name) throws IOException {
+        try (var file = disk.open(name)) {
+            Replay alone = new Replay();
+            FilePosition end = new FilePosition(FileNames.snapshotSalt(name), file.size());
+            alone.logIndex().snapshots().put(FileNames.snapshotGroup(name), end);
+            return new FrozenStore(disk, disk.list(), alone);
+        }
+    }
+
+    /** Shows the files that were set aside under the names that they had. */
+    private Disk withFilesSetAside() {
+        Map<String, String> realNames = new TreeMap<>();
+        files.stream()
+                .filter(FileNames::isSetAside)
+                .forEach(name -> realNames.put(FileNames.beforeSetAside(name), name));
+        files.stream().filter(FileNames::holdsData).forEach(name -> realNames.put(name, name));
+        return new Renamed(disk, realNames);
+    }
+
+    /** Shows some of a disk's files, under other names. */
+    private static final class Renamed extends UnwritableDisk {
+        private final Disk disk;
+        private final Map<String, String> realNames;
+
+        Renamed(Disk disk, Map<String, String> realNames) {
             this.disk = disk;
-            files.stream()
-                    .filter(FileNames::isSetAside)
-                    .forEach(name -> realNames.put(FileNames.beforeSetAside(name), name));
-            files.stream().filter(FileNames::holdsData).forEach(name -> realNames.put(name, name));
+            this.realNames = realNames;
         }
 
         @Override

@@ -42,6 +42,7 @@ final class SnapshotFile implements Store.SnapshotWriter {
     // Changed only by the calling thread.
     private volatile Stage stage = Stage.WRITING;
     private FilePosition end = FilePosition.NOWHERE;
+    private @Nullable OutvotedCopies keptAmong;
 
     // Owned by the snapshot writer's thread.
     private @Nullable FrameWriter file;
@@ -54,6 +55,12 @@ final class SnapshotFile implements Store.SnapshotWriter {
         this.syncBytes = syncBytes;
         this.group = group;
         this.salt = salt;
+    }
+
+    /** Before anything is written: the finished file goes there, and is never adopted. */
+    SnapshotFile keptAmong(OutvotedCopies copies) {
+        keptAmong = copies;
+        return this;
     }
 
     @Override
@@ -159,6 +166,9 @@ final class SnapshotFile implements Store.SnapshotWriter {
     private FilePosition syncAndClose() throws IOException {
         sync();
         file().close();
+        if (keptAmong != null) {
+            keptAmong.add(FileNames.snapshot(group, salt));
+        }
         disk.syncDirectory();
         return file().end();
     }

@@ -8,6 +8,7 @@ import io.muster.ext.deployed.CodeThread;
 import io.muster.node.env.JunctionSettings;
 import io.muster.node.env.NodeSettings;
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.core.ObjectType;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.HousekeepingSettings;
@@ -18,6 +19,7 @@ import io.muster.simulation.kernel.Dice;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
 import io.muster.storage.StoreSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -45,6 +47,7 @@ public final class Setup {
     /** If not, the founders start as if they had already agreed on an id. */
     boolean foundersMeet;
 
+    private final List<ObjectType> moreTypes = new ArrayList<>();
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
     StoreSettings store = StoreSettings.defaults();
     private JunctionSettings junctions = node.junctions();
@@ -109,6 +112,12 @@ public final class Setup {
         return thresholds(bytes, node.queuedBytes(), bytes, node.auditMillis(), node.forgetAfterMillis());
     }
 
+    /** A type that every node has beside the built-in ones. */
+    public Setup withType(ObjectType type) {
+        moreTypes.add(type);
+        return this;
+    }
+
     public Setup segmentBytes(long bytes) {
         store = store.withSegmentBytes(bytes);
         return this;
@@ -162,7 +171,8 @@ public final class Setup {
 
     GroupState.Factory states(CodeThread codeThread) {
         return new GroupStates(
-                Stream.concat(BuiltInTypes.all().stream(), SystemTypes.all().stream())
+                Stream.of(BuiltInTypes.all(), SystemTypes.all(), moreTypes)
+                        .<ObjectType>flatMap(List::stream)
                         .toList(),
                 node.forgetAfterMillis(),
                 new Extensions(_ -> new TurnProgram(), codeThread));

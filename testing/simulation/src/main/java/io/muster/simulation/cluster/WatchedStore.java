@@ -5,6 +5,7 @@ import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 
 /** Passes everything on to a node's store, and tells the simulator what it sees. */
 final class WatchedStore implements Store {
@@ -62,6 +63,16 @@ final class WatchedStore implements Store {
     public SnapshotWriter beginSnapshot(int group) {
         machine.reached(Moment.SNAPSHOT_BEGUN);
         return store.beginSnapshot(group);
+    }
+
+    @Override
+    public SnapshotWriter beginOutvotedCopy(int group) {
+        return store.beginOutvotedCopy(group);
+    }
+
+    @Override
+    public List<String> outvotedCopies() {
+        return store.outvotedCopies();
     }
 
     @Override

@@ -31,7 +31,7 @@ final class Salvaged {
     final SalvageFindings findings;
     private final NavigableMap<Integer, GroupState> states = new TreeMap<>();
 
-    Salvaged(List<MemoryDisk.Copy> folders) {
+    Salvaged(List<MemoryDisk.Copy> folders, String... chosenFiles) {
         Map<String, MemoryDisk> disks = new LinkedHashMap<>();
         for (MemoryDisk.Copy folder : folders) {
             MemoryDisk disk = new MemoryDisk(new SplittableRandom(0));
@@ -42,7 +42,7 @@ final class Salvaged {
         try {
             GroupStates factory = new GroupStates(
                     SystemTypes.withBuiltIn(), GroupStates.DEFAULT_FORGET_AFTER_MILLIS, Extensions.forReplay());
-            findings = new Salvage(disks, factory).writeTo(state -> states.put(state.start(), state));
+            findings = new Salvage(disks, factory, chosenFiles).writeTo(state -> states.put(state.start(), state));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,0 +1,82 @@
+package io.muster.node.replica;
+
+import io.muster.state.core.Replies;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * A primary's answers. After an exception in an object's code they wait until most voters are known to have had it too, so
+ * that no caller hears what only this replica did. If it is outvoted they are never sent, and the next primary answers.
+ */
+final class VouchedReplies implements Replies {
+    private record Held(long faults, Runnable send) {}
+
+    private final Replies outlet;
+    private final GroupReplica group;
+    private final Queue<Held> held = new ArrayDeque<>(0);
+
+    VouchedReplies(Replies outlet, GroupReplica group) {
+        this.outlet = outlet;
+        this.group = group;
+    }
+
+    void releaseVouched() {
+        while (!held.isEmpty() && group.audit.vouchesFor(held.element().faults)) {
+            held.remove().send.run();
+        }
+    }
+
+    @Override
+    public void send(int origin, long tag, byte[] result) {
+        if (isOpen()) {
+            outlet.send(origin, tag, result);
+        } else {
+            hold(() -> outlet.send(origin, tag, result));
+        }
+    }
+
+    @Override
+    public void send(int origin, long tag, long value) {
+        if (isOpen()) {
+            outlet.send(origin, tag, value);
+        } else {
+            hold(() -> outlet.send(origin, tag, value));
+        }
+    }
+
+    @Override
+    public void parked(int origin, long tag) {
+        if (isOpen()) {
+            outlet.parked(origin, tag);
+        } else {
+            hold(() -> outlet.parked(origin, tag));
+        }
+    }
+
+    @Override
+    public void repeated(int origin, long tag) {
+        if (isOpen()) {
+            outlet.repeated(origin, tag);
+        } else {
+            hold(() -> outlet.repeated(origin, tag));
+        }
+    }
+
+    @Override
+    public void hurry() {
+        outlet.hurry();
+    }
+
+    @Override
+    public boolean putsOffRead(int origin, long tag) {
+        return outlet.putsOffRead(origin, tag);
+    }
+
+    private boolean isOpen() {
+        return held.isEmpty() && group.isVouchedFor();
+    }
+
+    private void hold(Runnable send) {
+        held.add(new Held(group.lazyState().faults(), send));
+    }
+}
