@@ -13,6 +13,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.apply.Fences;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -89,7 +90,7 @@ final class Admission {
         if (isForNode(call)) {
             return null;
         }
-        if (call.isSystem() && !role.isNode()) {
+        if (call.isSystem() && !role.isNode() && !Fences.handles(call)) {
             if (!isPublic(call)) {
                 return Status.DENIED.result(
                         "only nodes may call " + call.type() + " " + call.name() + " " + call.method());
@@ -150,9 +151,9 @@ final class Admission {
         return Status.FULL.result(cause);
     }
 
-    /** Of the system's calls, a run has only those by which a client finds its namespace. They record nothing. */
+    /** Of the system's calls, a run has only its workers' fences, and those by which a client finds its namespace. */
     private static boolean isWithin(Role.Run run, CallView call) {
-        if (!call.isSystem()) {
+        if (!call.isSystem() || Fences.handles(call)) {
             return call.namespace() == run.generation();
         }
         return call.isRead()

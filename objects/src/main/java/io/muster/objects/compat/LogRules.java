@@ -152,4 +152,24 @@ public enum LogRules {
     public boolean countsFaults() {
         return isSince(4);
     }
+
+    /** Before, a record did not say whether it was of a read, and a broken chain left gaps in its client's counts. */
+    public boolean marksRecords() {
+        return isSince(4);
+    }
+
+    /** Before, a semaphore did not know who held its leases. */
+    public boolean knowsHolders() {
+        return isSince(4);
+    }
+
+    /** Before, only the limit of a wait's first copy counted. */
+    public boolean heedsLimitsOfCopies() {
+        return isSince(4);
+    }
+
+    /** Before, the end of any other wait cut short the time for which a lapsed wait's client is remembered. */
+    public boolean keepsLapsedClients() {
+        return isSince(4);
+    }
 }

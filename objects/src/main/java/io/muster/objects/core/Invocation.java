@@ -4,6 +4,7 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
+import org.jspecify.annotations.Nullable;
 
 /** One call of a method. The object ends it by exactly one of complete, park, or throwing {@code Refusal}. */
 public interface Invocation extends Context {
@@ -20,6 +21,11 @@ public interface Invocation extends Context {
     /** Whether it is a task's write. If that is a combined call, its members will not come again one by one. */
     default boolean isStaged() {
         return false;
+    }
+
+    /** Who calls, if that is a named client and the object is a semaphore. */
+    default @Nullable Holder holder() {
+        return null;
     }
 
     /** Answers with a result as {@link Values#result} makes it. Calls given the same array share it. */

@@ -6,6 +6,7 @@ import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Holder;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
@@ -16,11 +17,14 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,9 @@ public final class LiveSemaphore implements LiveObject {
     private static final int LEASE = 2;
     private static final int REQUEST = 3;
     private static final int REQUEST_FOR_LEASE = 4;
+    private static final int HOLDER_OF_LEASE = 5;
+    private static final int HOLDER_OF_REQUEST = 6;
+    private static final int HANDED_OVER = 7;
     private static final long NEW_LEASE = 0;
 
     /** Both are in the order in which their entries were made. */
@@ -53,13 +60,35 @@ public final class LiveSemaphore implements LiveObject {
     private final Map<Long, Request> requests = new LinkedHashMap<>();
     private final TreeSet<Lease> expiring =
             new TreeSet<>(Comparator.comparingLong(Lease::expiry).thenComparingLong(Lease::number));
+
+    /** The waiters that are reruns, which may pass the line. */
+    private final Set<Long> reruns = new LinkedHashSet<>();
+
+    private final HandedOver handedOver = new HandedOver();
     private long permits = UNSET;
+
+    /** It exceeds the permits while a rerun uses those of its earlier run's lease. */
     private long held;
+
     private long lastLease;
+    private int namedLeases;
 
-    private record Lease(long number, long permits, long expiry) {}
+    private record Lease(
+            long number,
+            long permits,
+            long expiry,
+            @Nullable Holder holder) {}
 
-    private record Request(long waiter, long permits, long ttlMillis, long lease) {}
+    private record Request(
+            long waiter,
+            long permits,
+            long ttlMillis,
+            long lease,
+            @Nullable Holder holder) {
+        boolean isOfRerun() {
+            return lease != NEW_LEASE && holder != null;
+        }
+    }
 
     @Override
     public ObjectType type() {
@@ -75,14 +104,20 @@ public final class LiveSemaphore implements LiveObject {
                 arguments.end();
                 call.complete(available());
             }
-            case "acquire" -> acquire(NEW_LEASE, arguments, call);
-            case "reacquire" -> acquire(arguments.integer("LEASE", 1, Long.MAX_VALUE), arguments, call);
+            case "acquire" -> acquire(NEW_LEASE, call.holder(), arguments, call);
+            case "reacquire" -> reacquire(arguments, call);
             case "release" -> {
                 long number = arguments.integer("LEASE");
+                Holder caller = call.rules().knowsHolders() && arguments.hasMore()
+                        ? Holder.of(arguments.text("NAME"), 0, Holder.ANY_FLOOR)
+                        : call.holder();
                 arguments.end();
-                boolean wasHeld = release(number) != null;
+                Lease lease = release(number);
+                if (lease != null && lease.holder != null && (caller == null || caller.name() != lease.holder.name())) {
+                    handedOver.add(new HandedOver.Entry(lease.holder.name(), lease.holder.floor(), number));
+                }
                 serve(call);
-                call.complete(CommonResults.of(wasHeld));
+                call.complete(CommonResults.of(lease != null));
             }
             case "renew" -> call.complete(CommonResults.of(renew(arguments, call)));
             default -> throw TYPE.noSuchMethod(call);
@@ -105,7 +140,7 @@ public final class LiveSemaphore implements LiveObject {
         permits = count;
         for (Request request : List.copyOf(requests.values())) {
             if (request.permits > permits) {
-                requests.remove(request.waiter);
+                dequeue(request.waiter);
                 context.wake(request.waiter, tooMany(request.permits).result());
             }
         }
@@ -113,8 +148,15 @@ public final class LiveSemaphore implements LiveObject {
         return true;
     }
 
+    private void reacquire(Arguments arguments, Invocation call) {
+        Holder rerun = call.rules().knowsHolders() && arguments.at("LEASE").peek() == Values.TEXT
+                ? Holder.of(arguments.text("NAME"), (int) arguments.integer("ATTEMPT"), Holder.ANY_FLOOR)
+                : null;
+        acquire(arguments.integer("LEASE", 1, Long.MAX_VALUE), rerun, arguments, call);
+    }
+
     /** Given a lease, as by a worker's rerun, it takes that one over, or waits to be granted it again. */
-    private void acquire(long lease, Arguments arguments, Invocation call) {
+    private void acquire(long lease, @Nullable Holder holder, Arguments arguments, Invocation call) {
         long wanted = arguments.integer("N", 1, Long.MAX_VALUE);
         long ttlMillis = arguments.hasMore() ? arguments.integer("TTL_MILLIS", 1, MAX_TTL_MILLIS) : FOREVER;
         arguments.end();
@@ -125,20 +167,56 @@ public final class LiveSemaphore implements LiveObject {
         if (lease > lastLease) {
             throw new Refusal(Status.FAILED, "the semaphore has never granted lease " + lease);
         }
+        if (holder != null && handedOver.includes(lease)) {
+            call.complete(lease);
+            return;
+        }
         if (permits != UNSET && wanted > permits) {
             throw tooMany(wanted);
         }
         if (leases.size() + requests.size() == MAX_CLAIMS) {
             throw new Refusal(Status.TOO_LARGE, "a semaphore has at most " + MAX_CLAIMS + " leases and waiters");
         }
-        if (leases.containsKey(lease) || (requests.isEmpty() && wanted <= available())) {
-            long number = grant(lease, wanted, ttlMillis, call);
+        if (holder != null) {
+            handedOver.forgetBefore(holder);
+        }
+        if (mayPass(lease, wanted, holder) || (requests.isEmpty() && wanted <= available())) {
+            long number = grant(lease, wanted, ttlMillis, holder, call);
             scheduleExpiry(call);
             call.complete(number);
         } else {
-            long waiter = call.park();
-            requests.put(waiter, new Request(waiter, wanted, ttlMillis, lease));
+            enqueue(new Request(call.park(), wanted, ttlMillis, lease, holder));
         }
+    }
+
+    /**
+     * Whether a lease may be taken again out of turn. A rerun may also use the permits of the leases that an earlier run
+     * took later: it has yet to come to them, and all who are in line may be waiting for them.
+     */
+    private boolean mayPass(long lease, long wanted, @Nullable Holder holder) {
+        boolean isHeld = leases.containsKey(lease);
+        if (lease == NEW_LEASE || holder == null || (isHeld && held <= permits)) {
+            return isHeld;
+        }
+        long ofLaterLeases = 0;
+        for (Lease other : leases.values()) {
+            if (other.number > lease && other.holder != null && other.holder.isOtherRunOf(holder)) {
+                ofLaterLeases += other.permits;
+            }
+        }
+        return (isHeld || ofLaterLeases > 0) && held - ofLaterLeases <= permits - (isHeld ? 0 : wanted);
+    }
+
+    private void enqueue(Request request) {
+        requests.put(request.waiter, request);
+        if (request.isOfRerun()) {
+            reruns.add(request.waiter);
+        }
+    }
+
+    private void dequeue(long waiter) {
+        requests.remove(waiter);
+        reruns.remove(waiter);
     }
 
     private Refusal tooMany(long wanted) {
@@ -154,22 +232,23 @@ public final class LiveSemaphore implements LiveObject {
             return false;
         }
         forget(lease);
-        hold(new Lease(number, lease.permits, context.now() + ttlMillis));
+        hold(new Lease(number, lease.permits, context.now() + ttlMillis, lease.holder));
         scheduleExpiry(context);
         return true;
     }
 
-    private long grant(long lease, long count, long ttlMillis, Context context) {
+    private long grant(long lease, long count, long ttlMillis, @Nullable Holder holder, Context context) {
         long number = lease == NEW_LEASE ? ++lastLease : lease;
         Lease earlier = release(number);
         long expiry = ttlMillis == FOREVER ? FOREVER : context.now() + ttlMillis;
-        hold(new Lease(number, earlier == null ? count : earlier.permits, expiry));
+        hold(new Lease(number, earlier == null ? count : earlier.permits, expiry, holder));
         return number;
     }
 
     private void hold(Lease lease) {
         leases.put(lease.number, lease);
         held += lease.permits;
+        namedLeases += lease.holder == null ? 0 : 1;
         if (lease.expiry != FOREVER) {
             expiring.add(lease);
         }
@@ -177,6 +256,7 @@ public final class LiveSemaphore implements LiveObject {
 
     private void forget(Lease lease) {
         held -= lease.permits;
+        namedLeases -= lease.holder == null ? 0 : 1;
         expiring.remove(lease);
     }
 
@@ -190,16 +270,27 @@ public final class LiveSemaphore implements LiveObject {
 
     /** Grants requests in order up to the first that must wait, so that small ones cannot starve a large one. */
     private void serve(Context context) {
-        for (Iterator<Request> queue = requests.values().iterator(); queue.hasNext(); ) {
-            Request request = queue.next();
-            if (request.permits > available() && !leases.containsKey(request.lease)) {
-                break;
-            }
-            queue.remove();
+        for (Request next; (next = nextToServe()) != null; ) {
+            dequeue(next.waiter);
             context.wake(
-                    request.waiter, Values.result(grant(request.lease, request.permits, request.ttlMillis, context)));
+                    next.waiter, Values.result(grant(next.lease, next.permits, next.ttlMillis, next.holder, context)));
         }
         scheduleExpiry(context);
+    }
+
+    private @Nullable Request nextToServe() {
+        if (requests.isEmpty()) {
+            return null;
+        }
+        Request first = requests.values().iterator().next();
+        if (first.permits <= available() || mayPass(first.lease, first.permits, first.holder)) {
+            return first;
+        }
+        return reruns.stream()
+                .map(requests::get)
+                .filter(rerun -> mayPass(rerun.lease, rerun.permits, rerun.holder))
+                .findFirst()
+                .orElse(null);
     }
 
     private void scheduleExpiry(Context context) {
@@ -216,7 +307,7 @@ public final class LiveSemaphore implements LiveObject {
 
     @Override
     public boolean withdraw(long waiter, Context context) {
-        requests.remove(waiter);
+        dequeue(waiter);
         serve(context);
         return true;
     }
@@ -225,7 +316,7 @@ public final class LiveSemaphore implements LiveObject {
     public void shiftTimes(long millis) {
         for (Lease lease : List.copyOf(expiring)) {
             forget(lease);
-            hold(new Lease(lease.number, lease.permits, Math.max(0, lease.expiry + millis)));
+            hold(new Lease(lease.number, lease.permits, Math.max(0, lease.expiry + millis), lease.holder));
         }
     }
 
@@ -246,6 +337,11 @@ public final class LiveSemaphore implements LiveObject {
         Request[] returning = requests.values().stream()
                 .filter(request -> request.lease != NEW_LEASE)
                 .toArray(Request[]::new);
+        Lease[] named =
+                Arrays.stream(granted).filter(lease -> lease.holder != null).toArray(Lease[]::new);
+        Request[] namedWaiting =
+                Arrays.stream(waiting).filter(request -> request.holder != null).toArray(Request[]::new);
+        HandedOver.Entry[] handed = handedOver.entries();
         return new RecordRuns()
                 .add(COUNTS, new ByteWriter().signed(permits).varint(lastLease))
                 .add(
@@ -263,7 +359,26 @@ public final class LiveSemaphore implements LiveObject {
                 .add(
                         REQUEST_FOR_LEASE,
                         returning.length,
-                        (out, i) -> out.varint(returning[i].waiter).varint(returning[i].lease));
+                        (out, i) -> out.varint(returning[i].waiter).varint(returning[i].lease))
+                .add(HOLDER_OF_LEASE, named.length, (out, i) -> write(out.varint(named[i].number), named[i].holder))
+                .add(
+                        HOLDER_OF_REQUEST,
+                        namedWaiting.length,
+                        (out, i) -> write(out.varint(namedWaiting[i].waiter), namedWaiting[i].holder))
+                .add(
+                        HANDED_OVER,
+                        handed.length,
+                        (out, i) -> out.i64(handed[i].name())
+                                .varint(handed[i].floor())
+                                .varint(handed[i].lease()));
+    }
+
+    private static void write(ByteWriter out, @Nullable Holder holder) {
+        out.i64(Objects.requireNonNull(holder).name()).i32(holder.attempt()).varint(holder.floor());
+    }
+
+    private static Holder readHolder(ByteReader in) {
+        return new Holder(in.i64(), in.i32(), in.varint());
     }
 
     @Override
@@ -274,17 +389,24 @@ public final class LiveSemaphore implements LiveObject {
                     permits = part.signed();
                     lastLease = part.varint();
                 }
-                case LEASE -> hold(new Lease(part.varint(), part.varint(), part.varint()));
-                case REQUEST -> {
-                    Request request = new Request(part.varint(), part.varint(), part.varint(), NEW_LEASE);
-                    requests.put(request.waiter, request);
-                }
+                case LEASE -> hold(new Lease(part.varint(), part.varint(), part.varint(), null));
+                case REQUEST -> enqueue(new Request(part.varint(), part.varint(), part.varint(), NEW_LEASE, null));
                 case REQUEST_FOR_LEASE -> {
                     long waiter = part.varint();
                     long lease = part.varint();
                     requests.computeIfPresent(
-                            waiter, (key, was) -> new Request(waiter, was.permits, was.ttlMillis, lease));
+                            waiter, (key, was) -> new Request(waiter, was.permits, was.ttlMillis, lease, null));
                 }
+                case HOLDER_OF_LEASE -> {
+                    Lease was = Objects.requireNonNull(leases.get(part.varint()));
+                    forget(was);
+                    hold(new Lease(was.number, was.permits, was.expiry, readHolder(part)));
+                }
+                case HOLDER_OF_REQUEST -> {
+                    Request was = Objects.requireNonNull(requests.get(part.varint()));
+                    enqueue(new Request(was.waiter, was.permits, was.ttlMillis, was.lease, readHolder(part)));
+                }
+                case HANDED_OVER -> handedOver.add(new HandedOver.Entry(part.i64(), part.varint(), part.varint()));
                 default -> throw RecordRuns.unknown(tag);
             }
         });
@@ -292,6 +414,10 @@ public final class LiveSemaphore implements LiveObject {
 
     @Override
     public long bytes() {
-        return 256 + 112L * (leases.size() + requests.size()) + 40L * expiring.size();
+        return 256
+                + 112L * (leases.size() + requests.size())
+                + 40L * expiring.size()
+                + 32L * namedLeases
+                + handedOver.bytes();
     }
 }

@@ -44,7 +44,7 @@ final class ExactlyOnce {
         this.sampler = sampler;
         namespaces = dispatcher.namespaces;
         host = dispatcher.host;
-        known = new KnownCalls(namespaces);
+        known = new KnownCalls(namespaces, host);
     }
 
     void apply(Envelope envelope, boolean full, Replies replies) {
@@ -52,11 +52,16 @@ final class ExactlyOnce {
         NamespaceState space = namespaces.change(call.namespace());
         Clients clients = space.clients;
         Client client = clients.find(envelope);
-        Waiter unwanted = call.isWithdrawal() ? known.waiterOf(client, envelope) : null;
+        // An arrival may count for good, so its withdrawal only joins the wait.
+        Waiter unwanted = call.isWithdrawal() && !Arrivals.include(call) ? known.waiterOf(client, envelope) : null;
         if (unwanted != null) {
             withdrawals.withdraw(space, unwanted, call, replies);
         }
+        Waiter overdue = host.rules().heedsLimitsOfCopies() ? overdueWaiter(client, envelope) : null;
         if (known.answerLogged(client, envelope, replies)) {
+            if (overdue != null) {
+                host.ring(space, overdue, replies);
+            }
             return;
         }
         if (call.isWithdrawal() && call.kind() != CallHeader.GENERATED && !call.hasAttempt()) {
@@ -100,7 +105,13 @@ final class ExactlyOnce {
 
     boolean answerRetry(Envelope envelope, Replies replies) {
         NamespaceState space = namespaces.find(envelope.call().namespace());
-        return known.answerIfSure(space == null ? null : space.clients.find(envelope), envelope, replies);
+        Client client = space == null ? null : space.clients.find(envelope);
+        return overdueWaiter(client, envelope) == null && known.answerIfSure(client, envelope, replies);
+    }
+
+    /** A copy that has no time left ends its wait, whatever limit the first copy had. */
+    private @Nullable Waiter overdueWaiter(@Nullable Client client, Envelope envelope) {
+        return envelope.call().waitLimitMillis() == 0 ? known.waiterOf(client, envelope) : null;
     }
 
     Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
@@ -201,6 +212,7 @@ final class ExactlyOnce {
             record.sequence = envelope.sequence();
             record.fingerprint = envelope.fingerprint();
             record.slot = Slots.ofKey(envelope.objectKey());
+            record.markAs(call, host.rules());
             if (waiter != null) {
                 record.set(CallRecord.PARKED, waiter.number);
             } else if (host.ending() == ObjectHost.Ending.LONG) {

@@ -104,7 +104,7 @@ public final class Floors {
         }
     }
 
-    private long savedFloor(long generation, byte[] client) {
+    long savedFloor(long generation, byte[] client) {
         NamespaceState space = namespaces.find(generation);
         byte[] name = ResultHolder.checkpointOf(client);
         StoredObject found =

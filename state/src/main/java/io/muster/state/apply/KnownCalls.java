@@ -23,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** Recognises and answers the calls that have run before, or might have. It changes nothing that is replicated. */
 final class KnownCalls {
     private final GroupNamespaces namespaces;
+    private final ObjectHost host;
     private final CallRecord record = new CallRecord();
 
-    KnownCalls(GroupNamespaces namespaces) {
+    KnownCalls(GroupNamespaces namespaces, ObjectHost host) {
+        this.host = host;
         this.namespaces = namespaces;
     }
 
@@ -75,12 +77,10 @@ final class KnownCalls {
         }
     }
 
-    /** The waiter that the call has become, if it is parked and can be withdrawn. */
+    /** The waiter that the call has become, if it is parked. */
     @Nullable
     Waiter waiterOf(@Nullable Client client, Envelope envelope) {
-        // An arrival may count for good, so its withdrawal only joins the wait.
-        boolean parked = !Arrivals.include(envelope.call())
-                && findRecord(client, envelope) != null
+        boolean parked = findRecord(client, envelope) != null
                 && record.form == CallRecord.PARKED
                 && envelope.hasFingerprint(record.fingerprint);
         return parked ? findWaiter(envelope, record.value) : null;
@@ -119,6 +119,15 @@ final class KnownCalls {
             return Status.EXPIRED.result(
                     Refusals.describe(call) + " follows a checkpoint that another run went past without "
                             + "saving it: every run must save its checkpoints at the same places");
+        }
+        if (client != null && host.rules().marksRecords() && PositionNumbers.liesInOldGap(client, envelope, record)) {
+            return Status.EXPIRED.result(Refusals.describe(call) + " may have been made under another number, after a "
+                    + "chain broke before the cluster was upgraded: start the work again in a new namespace");
+        }
+        if (client != null && client.isFencedAgainst(call)) {
+            return Status.NO_ROOM.result(
+                    Refusals.describe(call) + " comes where a run of this worker found no room and "
+                            + "began a checkpoint: save a checkpoint, and make the call again");
         }
         Clients others = clientsOfOtherKinds(call);
         return others == null ? null : SharedNumbers.refusal(others, envelope, record);

@@ -3,9 +3,11 @@ package io.muster.state.apply;
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
+import io.muster.objects.core.Holder;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
+import io.muster.objects.simple.LiveSemaphore;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallView;
@@ -61,6 +63,7 @@ public final class ObjectHost implements Invocation {
     private @Nullable NamespaceState space;
     private @Nullable StoredObject object;
     private Replies replies = Replies.NONE;
+    private @Nullable Holder holder;
     private String method = "";
     private byte[] result = NO_BYTES;
 
@@ -301,6 +304,11 @@ public final class ObjectHost implements Invocation {
     }
 
     @Override
+    public @Nullable Holder holder() {
+        return holder;
+    }
+
+    @Override
     public boolean isStaged() {
         return account.drawsOnReserved();
     }
@@ -398,6 +406,7 @@ public final class ObjectHost implements Invocation {
 
     private void invoke(StoredObject target, String name, CallView call) {
         arguments.wrap(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        holder = target.live instanceof LiveSemaphore && rules().knowsHolders() ? LeaseReplay.holderOf(call) : null;
         invoke(target, name);
     }
 

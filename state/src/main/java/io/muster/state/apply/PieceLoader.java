@@ -183,7 +183,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
             record.sequence = number;
             record.fingerprint = in.i64();
             record.slot = Math.max(slot, start);
-            int form = in.u8();
+            int form = record.readMark(in);
             if (form == SENT_BEFORE) {
                 SharedResult result = clients.results.onlyOneWith(in.i64());
                 SnapshotFormat.require(result != null, "a record's result has not been loaded");

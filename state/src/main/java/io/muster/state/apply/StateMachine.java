@@ -44,6 +44,7 @@ public final class StateMachine implements GroupState {
     private final ExactlyOnce once;
     private final Withdrawals withdrawals;
     private final Floors floors;
+    private final Fences fences;
     private final Staging staging;
     private final StateView view;
     private final Prefetcher prefetcher = new Prefetcher();
@@ -61,6 +62,7 @@ public final class StateMachine implements GroupState {
         host = new ObjectHost(clocks, namespaces.snapshots);
         withdrawals = new Withdrawals(namespaces, host);
         floors = new Floors(namespaces);
+        fences = new Fences(namespaces, floors, host.account);
         HotSampler sampler = new HotSampler();
         dispatcher = new Dispatcher(types, namespaces, host, sampler, extension);
         staging = new Staging(types, namespaces, host, dispatcher);
@@ -83,6 +85,8 @@ public final class StateMachine implements GroupState {
         } else if (Floors.handles(call)) {
             // A backup that is being taken must not have a floor without its checkpoint.
             envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call), replies);
+        } else if (Fences.handles(call) && host.rules().marksRecords()) {
+            envelope.answer(fences.run(call, end), replies);
         } else if (Staging.handles(call)) {
             envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (RangeMethods.handles(call)) {
@@ -123,6 +127,10 @@ public final class StateMachine implements GroupState {
     public void read(Envelope envelope, Replies replies) {
         CallView call = envelope.call();
         if (!admits(envelope, replies)) {
+            return;
+        }
+        if (Fences.handles(call)) {
+            envelope.answer(fences.run(call, end), replies);
             return;
         }
         if (RangeMethods.handles(call)) {

@@ -106,6 +106,10 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
             if (waiter != null && waiter.client != null) {
                 end(space, waiter, VACATED, replies);
                 waiter.client.touchedAt = namespaces.clocks.now + LAPSED_CLIENT_KEPT_MILLIS;
+                if (host.rules().keepsLapsedClients()) { // Nothing sets a stamp back.
+                    waiter.client.stamp =
+                            Math.max(waiter.client.stamp, namespaces.clocks.clusterTime + LAPSED_CLIENT_KEPT_MILLIS);
+                }
             }
         }
     }

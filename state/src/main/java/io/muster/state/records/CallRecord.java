@@ -1,7 +1,10 @@
 package io.muster.state.records;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.core.Replies;
@@ -24,6 +27,12 @@ public final class CallRecord {
     /** The value is the number of the {@code Waiter}. */
     public static final int PARKED = MAX_PACKED + 3;
 
+    /** The marks of positional records. One of release 0.3.0 or earlier has none. */
+    static final int CHANGE = 0x40;
+
+    static final int READ = 0x80;
+
+    private static final int MARKS = CHANGE | READ;
     private static final int FINGERPRINT = 1;
     private static final int REST_FORM_AND_SLOT = 2;
     private static final int SLOT_BITS = 24;
@@ -35,6 +44,9 @@ public final class CallRecord {
     public int form;
     public long value;
 
+    /** It shares a byte with the form. */
+    public int mark;
+
     /** The bytes of a packed result that follow those in the value. */
     private int rest;
 
@@ -43,13 +55,14 @@ public final class CallRecord {
         fingerprint = cells[at + FINGERPRINT];
         slot = (int) cells[at + REST_FORM_AND_SLOT] & ((1 << SLOT_BITS) - 1);
         set(formAt(cells, at), cells[at + VALUE]);
+        mark = (int) cells[at + REST_FORM_AND_SLOT] >>> SLOT_BITS & MARKS;
         rest = (int) (cells[at + REST_FORM_AND_SLOT] >>> Integer.SIZE);
     }
 
     void writeTo(long[] cells, int at) {
         cells[at] = sequence;
         cells[at + FINGERPRINT] = fingerprint;
-        cells[at + REST_FORM_AND_SLOT] = (long) rest << Integer.SIZE | form << SLOT_BITS | slot;
+        cells[at + REST_FORM_AND_SLOT] = (long) rest << Integer.SIZE | (long) (form | mark) << SLOT_BITS | slot;
         cells[at + VALUE] = value;
     }
 
@@ -63,6 +76,17 @@ public final class CallRecord {
         form = newForm;
         value = newValue;
         rest = 0;
+    }
+
+    public void markAs(CallView call, LogRules rules) {
+        mark = call.kind() != CallHeader.POSITIONAL || !rules.marksRecords() ? 0 : call.isChange() ? CHANGE : READ;
+    }
+
+    /** Takes the mark from a saved byte, and returns the form. */
+    public int readMark(ByteReader in) {
+        int saved = in.u8();
+        mark = saved & MARKS;
+        return saved & ~MARKS;
     }
 
     /** For a snapshot, of any form but {@link #SHARED}. */
@@ -133,6 +157,6 @@ public final class CallRecord {
     }
 
     private static int formAt(long[] cells, int at) {
-        return (int) cells[at + REST_FORM_AND_SLOT] >>> SLOT_BITS;
+        return (int) cells[at + REST_FORM_AND_SLOT] >>> SLOT_BITS & ~MARKS;
     }
 }

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.state.api.ResultHolder;
 import io.muster.state.core.Hashes;
 import io.muster.state.table.Item;
 import io.muster.state.table.SavedItem;
 import io.muster.state.table.SharedResult;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.function.Predicate;
 
 /**
  * What a group knows of one caller. A step is kept as a client of its own, whose name includes the step key and whose
@@ -50,7 +52,10 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     /** The group time of its last call or release. */
     public long touchedAt;
 
-    /** When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. */
+    /**
+     * When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. A positional
+     * client is never reviewed, and keeps here the floor that has been fenced, or 0.
+     */
     public long reviewAt;
 
     Client(int kind, byte[] name, ResultPool results) {
@@ -117,6 +122,36 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
         return bytes;
     }
 
+    boolean mayHaveUnmarked() {
+        return false;
+    }
+
+    /** How many of its records are of changes that were made, or might be. It looks at every record. */
+    public long changeCount() {
+        return countRecords(record -> record.mark != CallRecord.READ && !record.isVacated());
+    }
+
+    long countRecords(Predicate<CallRecord> wanted) {
+        long[] cells = copyRecords();
+        CallRecord record = new CallRecord();
+        long found = 0;
+        for (int at = 0; at < cells.length; at += CallRecord.CELLS) {
+            record.readFrom(cells, at);
+            found += wanted.test(record) ? 1 : 0;
+        }
+        return found;
+    }
+
+    /** Whether the call is a change that must wait for a checkpoint. That checkpoint may pass, as may a withdrawal. */
+    public boolean isFencedAgainst(CallView call) {
+        return reviewAt > 0
+                && isPositional()
+                && call.floor() == reviewAt
+                && call.isChange()
+                && !call.isWithdrawal()
+                && !(isCheckpoint(call) && call.name().is(ResultHolder.checkpointOf(name)));
+    }
+
     /** The kind comes first, so that clients of different kinds never match. */
     static long key(int kind, byte[] name, int offset, int length) {
         return (long) kind << (Long.SIZE - 1 - KIND_BITS) | Hashes.of(name, offset, length) >>> (1 + KIND_BITS);
@@ -165,7 +200,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
         raiseFloor(newFloor);
     }
 
-    /** Only a change that has run counts, since a checkpoint may take the number of one that found no room. */
+    /** Only a change that has run counts, since a checkpoint may follow one that found no room. */
     public void ran(CallView call) {
         if (isPositional() && call.isChange()) {
             stamp = Math.max(stamp, call.sequence() - (isCheckpoint(call) ? 1 : 0));

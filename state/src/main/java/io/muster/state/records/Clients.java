@@ -107,6 +107,17 @@ public final class Clients {
         table.reweigh(client.key, client);
     }
 
+    /** Lets no more changes be made under this floor. */
+    public void fence(byte[] name, long floor) {
+        Client client = find(CallHeader.POSITIONAL, name);
+        if (client == null) {
+            client = Client.of(CallHeader.POSITIONAL, name, results);
+            add(client);
+        }
+        heardOfCheckpoint(client, floor);
+        client.reviewAt = floor;
+    }
+
     /** Records how a parked call ended, unless the client's floor has passed it. */
     public void released(Client client, long sequence, byte[] result, CallRecord scratch) {
         touch(client);

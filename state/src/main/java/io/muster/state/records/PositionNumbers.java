@@ -10,6 +10,9 @@ import io.muster.state.core.Hashes;
  * and two calls that do collide are told apart by their fingerprints.
  */
 public final class PositionNumbers {
+    /** No object has more changes than this between two checkpoints. */
+    private static final long MOST_CHANGES = 1L << 32;
+
     private PositionNumbers() {}
 
     static long numberOf(CallView call, long fingerprint) {
@@ -48,6 +51,25 @@ public final class PositionNumbers {
             }
         }
         return made > 0 && client.findRecord(aboveFloors(beforeFirst + made), found);
+    }
+
+    /**
+     * Whether release 0.3.0 skipped this change's count, as it did for the calls of a broken chain that never began. The
+     * change may then have been made under a later one.
+     */
+    public static boolean liesInOldGap(Client client, Envelope envelope, CallRecord scratch) {
+        CallView call = envelope.call();
+        if (!client.mayHaveUnmarked()
+                || !call.isChange()
+                || call.floor() != client.floor()
+                || call.sequence() > client.stamp
+                || client.findRecord(envelope.sequence(), scratch)) {
+            return false;
+        }
+        long number = envelope.sequence();
+        return client.countRecords(record ->
+                        record.mark == 0 && ((record.sequence - number) & (Position.LIMIT - 1)) < MOST_CHANGES)
+                > 0;
     }
 
     private static boolean wasMade(Client client, long number, CallRecord found) {

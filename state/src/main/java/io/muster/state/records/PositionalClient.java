@@ -36,6 +36,9 @@ final class PositionalClient extends Client {
     /** The tables by their hashes' leading bits. */
     private long @Nullable [][] directory;
 
+    /** False only if every record has a mark. It saves looking, and decides nothing. */
+    private boolean mayHaveUnmarked;
+
     PositionalClient(byte[] name, ResultPool results) {
         super(CallHeader.POSITIONAL, name, results);
     }
@@ -71,6 +74,12 @@ final class PositionalClient extends Client {
             }
         }
         record.writeTo(table, at);
+        mayHaveUnmarked |= record.mark == 0;
+    }
+
+    @Override
+    boolean mayHaveUnmarked() {
+        return mayHaveUnmarked;
     }
 
     @Override
@@ -92,6 +101,7 @@ final class PositionalClient extends Client {
             return;
         }
         floor = newFloor;
+        mayHaveUnmarked = false;
         for (long[] table : tables()) {
             for (int at = 0; at < cellsOf(table); at += CELLS) {
                 CallRecord.releaseResult(table, at, results);

@@ -67,7 +67,7 @@ final class SavedClient implements SavedItem {
         // that.
         int from = out.size();
         out.u8(SnapshotFormat.RECORD).varint(record.sequence).i64(record.fingerprint);
-        out.varint(record.slot).u8(record.form);
+        out.varint(record.slot).u8(record.form | record.mark);
         if (record.form != CallRecord.SHARED) {
             record.writeValue(out);
         }

@@ -178,7 +178,8 @@ final class SnapshotParser {
         record.fingerprint = in.i64();
         record.slot = in.natural();
         requireOwned(record.slot);
-        int form = in.upTo(CallRecord.PARKED);
+        int form = record.readMark(in);
+        require(form <= CallRecord.PARKED, "a record has an unknown form");
         if (form == CallRecord.SHARED) {
             record.set(form, readResultPosition(in));
         } else {

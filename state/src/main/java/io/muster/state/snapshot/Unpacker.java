@@ -185,9 +185,9 @@ public final class Unpacker {
             }
             body.u8(SnapshotFormat.RECORD).raw(identity).varint(record.sequence).i64(record.fingerprint);
             if (record.form == CallRecord.SHARED) {
-                writeResult(new Sent(record.value, record.slot));
+                writeResult(new Sent(record.value, record.slot), record.mark);
             } else {
-                record.writeValue(body.u8(record.form));
+                record.writeValue(body.u8(record.form | record.mark));
             }
             emit(record.slot, record.slot + 1);
         }
@@ -200,14 +200,14 @@ public final class Unpacker {
             }
         }
 
-        private void writeResult(Sent sent) {
+        private void writeResult(Sent sent, int mark) {
             Long hash = sentHashes.get(sent);
             if (hash != null) {
-                body.u8(PieceLoader.SENT_BEFORE).i64(hash);
+                body.u8(PieceLoader.SENT_BEFORE | mark).i64(hash);
                 return;
             }
             byte[] result = spill.get(resultPlaces.getLong((int) sent.position));
-            body.u8(CallRecord.SHARED).blob(result);
+            body.u8(CallRecord.SHARED | mark).blob(result);
             if (result.length >= REMEMBERED_FROM_BYTES) {
                 sentHashes.put(sent, Hashes.of(result, 0, result.length));
             }

@@ -97,7 +97,7 @@ class WithdrawalsTest {
         return attempt(named("w", 1).call("queue", "jobs", "take"), number);
     }
 
-    private static CallView attempt(CallView call, int number) {
+    static CallView attempt(CallView call, int number) {
         int header = call.operationOffset();
         byte[] bytes = new ByteWriter()
                 .raw(call.bytes(), 0, header)
@@ -158,6 +158,29 @@ class WithdrawalsTest {
         Replica restored = group.restored();
         assertThat(restored.call(take)).isEqualTo("item");
         assertThat(restored.call(take)).isEqualTo("item");
+    }
+
+    @Test
+    void theEndOfAnotherWaitDoesNotShortenTheTimeForWhichALapsedTakeIsKept() {
+        group.send(take);
+        group.send(generated(1, 2).call("value", "model", "await"));
+        lapse();
+        group.call(generated(2, 1).call("value", "model", "set", 1));
+        put("item");
+        group.pass(10 * Replica.FORGET_MILLIS);
+
+        assertThat(group.restored().call(take)).isEqualTo("item");
+    }
+
+    @Test
+    void aCopyWithNoTimeLeftEndsAWaitThatHadNoLimit() {
+        long arrival = group.send(generated(1, 1).await("step", 2));
+        CallView overdue = generated(1, 1).limit(0).await("step", 2);
+        assertThat(group.retry(overdue)).as("it must be logged").isZero();
+
+        assertThat(group.call(overdue)).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(group.answer(arrival)).isEqualTo(Status.WAIT_LIMIT);
+        assertThat(group.call(generated(2, 1).await("step", 2))).isEqualTo(WAITING);
     }
 
     @Test

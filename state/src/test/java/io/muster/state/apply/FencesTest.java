@@ -1,0 +1,86 @@
+package io.muster.state.apply;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.compat.LogRules;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Position;
+import io.muster.protocol.Status;
+import io.muster.state.Caller;
+import io.muster.state.Replica;
+import io.muster.state.core.Room;
+import io.muster.state.core.Slots;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FencesTest {
+    private Replica group = new Replica();
+
+    private static Caller change(long floor, long sequence, long count) {
+        return Caller.at("ada", new Position(floor, sequence, count, 0, 0));
+    }
+
+    private static CallView save(long sequence) {
+        return change(1, sequence, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + sequence + 1, 0);
+    }
+
+    private Object ask() {
+        return group.call(Caller.reader().call("$range", "0", "changes", "ada", 1));
+    }
+
+    private Object fence() {
+        return group.call(Caller.generated(1, 1).call("$range", "0", "fence", "ada", 1));
+    }
+
+    private static List<Long> changes(long count) {
+        return List.of(count, (long) Slots.COUNT);
+    }
+
+    @Test
+    void changesAreCountedAndReadsAreNot() {
+        assertThat(ask()).isEqualTo(changes(0));
+        group.call(change(1, 1, 1).add("c"));
+        group.call(Caller.at("ada", new Position(1, 2, 1, 1, 7)).call("counter", "c", "get"));
+        group.send(change(1, 2, 1).call("queue", "jobs", "take"));
+        group = group.restored();
+
+        assertThat(ask()).isEqualTo(changes(2));
+        assertThat(group.call(change(1, 3, 2).add("c")))
+                .as("asking stops nothing")
+                .isEqualTo(2L);
+    }
+
+    @Test
+    void aFenceLetsOnlyReplaysAndTheCheckpointThrough() {
+        group.call(change(1, 1, 1).add("c"));
+        assertThat(fence()).isEqualTo(changes(1));
+        group = group.restored();
+
+        assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(1L);
+        assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(save(3))).isNull();
+        assertThat(fence()).isEqualTo(Status.SUPERSEDED);
+        assertThat(group.call(change(4, 4, 1).add("c"))).isEqualTo(2L);
+    }
+
+    @Test
+    void aGroupThatNeverHeardOfTheWorkerIsFencedToo() {
+        assertThat(fence()).isEqualTo(changes(0));
+        Replica upper = new Replica(group.state.splitOff(Slots.COUNT / 2));
+
+        assertThat(upper.call(change(1, 1, 1).add(Replica.nameIn(true, "c")))).isEqualTo(Status.NO_ROOM);
+    }
+
+    @Test
+    void aCountThatAnOldClientsBrokenChainSkippedIsRefused() {
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        group.call(change(1, 1, 1).add("c"));
+        group.call(change(1, 3, 3).add("c"));
+        group = group.restored();
+        group.state.allow(Room.UNLIMITED);
+
+        assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(1L);
+        assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(Status.EXPIRED);
+        assertThat(group.call(change(1, 2, 1).add("other"))).isEqualTo(1L);
+    }
+}

@@ -1,0 +1,91 @@
+package io.muster.state.apply;
+
+import static io.muster.state.Inbox.WAITING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.CallView;
+import io.muster.protocol.Position;
+import io.muster.state.Caller;
+import io.muster.state.Replica;
+import org.junit.jupiter.api.Test;
+
+/** What a rerun finds when it takes its leases again. */
+class LeaseReplayTest {
+    private static final int FIRST_RUN = 5;
+    private static final int RERUN = 900_000_000;
+
+    private Replica group = new Replica();
+    private long calls;
+    private long acquires;
+
+    @Test
+    void aRerunUsesThePermitOfItsEarlierRunsLaterLeaseAndNobodyElseGetsIn() {
+        call("init", 1);
+        call("release", acquire(1), "ada");
+        acquire(1);
+        group.send(unnamed("acquire", 1));
+        group.reload();
+        long again = group.retry(Caller.generated(1, calls).call("semaphore", "gpu", "acquire", 1));
+
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("release", 1, "ada")).isEqualTo(true);
+        assertThat(call("reacquire", "ada", RERUN + 1, 2, 1)).isEqualTo(2L);
+        assertThat(group.answer(again)).isEqualTo(WAITING);
+        call("release", 2, "ada");
+        assertThat(group.answer(again)).isEqualTo(3L);
+    }
+
+    @Test
+    void aRerunNeverHoldsMoreThanTheOthersLeave() {
+        call("init", 2);
+        acquire(1);
+        acquire(1);
+        call("release", 1, "ada");
+        Object others = call("acquire", 1);
+
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        long second = group.send(unnamed("reacquire", "ada", RERUN + 1, 2, 1));
+        assertThat(group.answer(second)).isEqualTo(WAITING);
+        assertThat(group.restored().digest()).isEqualTo(group.digest());
+        call("release", others);
+        assertThat(group.answer(second)).isEqualTo(2L);
+    }
+
+    @Test
+    void aLeaseThatThisRunUsesKeepsItsOtherAcquiresOut() {
+        call("init", 1);
+        call("release", acquire(1), "ada");
+        acquire(1);
+
+        assertThat(call("reacquire", "ada", RERUN + 1, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(WAITING);
+    }
+
+    @Test
+    void aLeaseThatAnotherClientReleasedIsNotTakenAgainAndIsForgottenAfterACheckpoint() {
+        call("init", 1);
+        call("release", acquire(1));
+        group = group.restored();
+
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("available")).isEqualTo(1L);
+
+        call("release", acquire(10), "ada");
+        assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
+        assertThat(call("available")).isEqualTo(0L);
+    }
+
+    private Object acquire(long floor) {
+        Position position = new Position(floor, floor + acquires, ++acquires, 0, 0);
+        return group.call(
+                WithdrawalsTest.attempt(Caller.at("ada", position).call("semaphore", "gpu", "acquire", 1), FIRST_RUN));
+    }
+
+    private Object call(String method, Object... arguments) {
+        return group.call(unnamed(method, arguments));
+    }
+
+    private CallView unnamed(String method, Object... arguments) {
+        return Caller.generated(1, ++calls).call("semaphore", "gpu", method, arguments);
+    }
+}
