@@ -65,7 +65,7 @@ public final class Extensions implements Extension {
             @Override
             public boolean apply(NamespaceState space, CallView call, long key, boolean full, Replies replies) {
                 if (RedisCall.handles(call)) {
-                    new RedisCall(group, space, key, full, replies).run(call);
+                    return new RedisCall(group, space, key, full, replies).apply(call);
                 } else if (WaveCall.handles(call)) {
                     WaveCall.apply(group, space, call, key, full, replies);
                 } else {

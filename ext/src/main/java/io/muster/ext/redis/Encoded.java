@@ -6,6 +6,7 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Layout;
 import io.muster.protocol.Values;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A stored value that may be large, left where it lies. Decoded, a list could take fifty times its bytes. */
@@ -38,7 +39,22 @@ public final class Encoded {
         return tag == Values.TEXT || tag == Values.BYTES ? in.blob() : null;
     }
 
-    /** Of a map. */
+    /** Of text or bytes, or else -1. */
+    int stringLength() {
+        int tag = reader().peek();
+        return tag == Values.TEXT || tag == Values.BYTES ? afterTag().count() : -1;
+    }
+
+    /** Of a list of texts. */
+    void forEachText(Consumer<byte[]> action) {
+        ByteReader in = afterTag();
+        for (int left = in.count(); left > 0; left--) {
+            in.u8();
+            action.accept(in.blob());
+        }
+    }
+
+    /** Of a map or a list. */
     int size() {
         return afterTag().count();
     }

@@ -1,5 +1,7 @@
 package io.muster.ext.redis;
 
+import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.LiveObject;
 import org.jspecify.annotations.Nullable;
 
 /** The objects of one slot, which nothing else touches while a {@link RedisScript} runs. */
@@ -19,4 +21,10 @@ public interface Keyspace {
 
     /** Whether a node is short of room, so that nothing may be added. */
     boolean isFull();
+
+    /** The object itself, which must only be looked at. */
+    @Nullable
+    LiveObject peekAt(byte[] key);
+
+    LogRules rules();
 }

@@ -2,6 +2,8 @@ package io.muster.ext.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -12,6 +14,8 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
+import io.muster.state.apply.Purpose;
+import io.muster.state.apply.Verdict;
 import io.muster.state.core.NameBytes;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -20,7 +24,6 @@ import io.muster.state.namespace.StoredObject;
 import io.muster.state.table.ChangeCounts;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One call that holds a {@link RedisScript}. Its commands reach objects through the dispatcher, as any call does. */
@@ -32,7 +35,7 @@ public final class RedisCall implements Keyspace {
     private final ObjectHost host;
     private final @Nullable NamespaceState space;
     private final int slot;
-    private final boolean full;
+    private boolean full;
     private final Replies replies;
     private final ByteWriter bytes = new ByteWriter();
     private final CallView inner = new CallView();
@@ -52,33 +55,83 @@ public final class RedisCall implements Keyspace {
                 TYPE, call.bytes(), call.type().offset(), call.type().length());
     }
 
-    /** Leaves the result in the host. */
-    public void run(CallView call) {
-        run(call, script -> script.run(this));
+    /** Leaves the result in the host. Returns false, having done nothing, if there is no room for the call. */
+    public boolean apply(CallView call) {
+        RedisScript script = scriptOf(call);
+        if (script == null) {
+            return true;
+        }
+        if (!rules().admitsEveryCall()) {
+            host.complete(script.run(this));
+            return true;
+        }
+        return host.admitWork(Purpose.FREEING, 0, 0) == Verdict.ADMITTED
+                && (script.whole() ? applyTransaction(script) : applyPipeline(script));
+    }
+
+    /** A transaction cannot stop halfway, so it is admitted as a whole. */
+    private boolean applyTransaction(RedisScript script) {
+        ScriptBounds bounds = new ScriptBounds(script.steps(), this);
+        Verdict verdict = full && bounds.growth() > 0 ? Verdict.REFUSED : admit(bounds);
+        if (verdict == Verdict.ADMITTED) {
+            full = false;
+            host.complete(script.run(this));
+        } else if (verdict == Verdict.REFUSED) {
+            host.complete(RedisScript.NO_ROOM_FOR_TRANSACTION);
+        }
+        return verdict != Verdict.PUT_OFF;
+    }
+
+    private boolean applyPipeline(RedisScript script) {
+        // Asked first, since only a call that has done nothing can be put off.
+        Verdict first = script.steps().isEmpty()
+                ? Verdict.ADMITTED
+                : admitNext(script.steps().getFirst());
+        if (first == Verdict.PUT_OFF && !script.steps().getFirst().command().onlyReads()) {
+            return false;
+        }
+        host.complete(script.runWhile(
+                this, place -> place == 0 ? first : admitNext(script.steps().get(place))));
+        return true;
+    }
+
+    /** Every replica would record a long reply, so such a read is left for a call that skips the log. */
+    private Verdict admitNext(RedisScript.Step step) {
+        ScriptBounds bounds = new ScriptBounds(List.of(step), this);
+        if (step.command().onlyReads()) {
+            return bounds.replyBytes() > RedisScript.LONG_REPLIES_BYTES ? Verdict.PUT_OFF : Verdict.ADMITTED;
+        }
+        return admit(bounds);
+    }
+
+    private Verdict admit(ScriptBounds bounds) {
+        return host.admitWork(bounds.purpose(), bounds.growth(), bounds.replyBytes());
     }
 
     /** The same for a call that has skipped the log, which may be a {@link Peek}. */
     public void read(CallView call) {
-        if (NameBytes.equal(
-                PEEK, call.bytes(), call.method().offset(), call.method().length())) {
-            run(call, script -> peek(script, dispatcher.namespaces.snapshots.changes()));
-        } else {
-            run(call);
+        RedisScript script = scriptOf(call);
+        if (script != null) {
+            boolean peeks = NameBytes.equal(
+                    PEEK, call.bytes(), call.method().offset(), call.method().length());
+            host.complete(peeks ? peek(script, dispatcher.namespaces.snapshots.changes()) : script.run(this));
         }
     }
 
-    private void run(CallView call, Function<RedisScript, byte[]> runner) {
+    /** Returns null, having refused the call, unless it holds a script that it may run. */
+    private @Nullable RedisScript scriptOf(CallView call) {
         RedisScript script;
         try {
             script = RedisScript.read(new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
         } catch (MalformedException e) {
             host.complete(Status.BAD_ARGUMENT.result("not a run of Redis commands: " + e.getMessage()));
-            return;
+            return null;
         }
-        host.complete(
-                call.isRead() && !script.onlyReads()
-                        ? Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call))
-                        : runner.apply(script));
+        if (call.isRead() && !script.onlyReads()) {
+            host.complete(Status.BAD_ARGUMENT.result(Dispatcher.needsIdentity(call)));
+            return null;
+        }
+        return script;
     }
 
     private byte[] peek(RedisScript script, ChangeCounts changes) {
@@ -88,8 +141,19 @@ public final class RedisCall implements Keyspace {
 
     @Override
     public @Nullable String typeOf(byte[] name) {
+        LiveObject object = peekAt(name);
+        return object == null ? null : object.type().name();
+    }
+
+    @Override
+    public @Nullable LiveObject peekAt(byte[] name) {
         StoredObject object = space == null ? null : space.objects.find(keyOf(name), name, 0, name.length);
-        return object == null ? null : object.live.type().name();
+        return object == null ? null : object.live;
+    }
+
+    @Override
+    public LogRules rules() {
+        return host.rules();
     }
 
     @Override

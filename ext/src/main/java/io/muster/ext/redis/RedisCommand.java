@@ -2,6 +2,7 @@ package io.muster.ext.redis;
 
 import static io.muster.objects.core.ObjectType.Effect.GROWS;
 import static io.muster.objects.core.ObjectType.Effect.READS;
+import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
 import io.muster.objects.core.ObjectType.Effect;
@@ -25,14 +26,14 @@ public enum RedisCommand {
     MSET(-3, Shape.KEY_PAIRS, GROWS, RedisStrings::mset),
     MSETNX(-3, Shape.KEY_PAIRS, GROWS, RedisStrings::setnx),
     GETSET(3, Shape.ONE_KEY, GROWS, RedisStrings::getset),
-    GETDEL(2, Shape.ONE_KEY, UPDATES, RedisStrings::getdel),
+    GETDEL(2, Shape.ONE_KEY, SHRINKS, RedisStrings::getdel),
     INCR(2, Shape.ONE_KEY, UPDATES, RedisStrings::incr),
     INCRBY(3, Shape.ONE_KEY, UPDATES, RedisStrings::incr),
     DECR(2, Shape.ONE_KEY, UPDATES, RedisStrings::decr),
     DECRBY(3, Shape.ONE_KEY, UPDATES, RedisStrings::decr),
     INCRBYFLOAT(3, Shape.ONE_KEY, GROWS, RedisStrings::incrbyfloat),
-    DEL(-2, Shape.KEYS, UPDATES, RedisKeys::del),
-    UNLINK(-2, Shape.KEYS, UPDATES, RedisKeys::del),
+    DEL(-2, Shape.KEYS, SHRINKS, RedisKeys::del),
+    UNLINK(-2, Shape.KEYS, SHRINKS, RedisKeys::del),
     EXISTS(-2, Shape.KEYS, READS, RedisKeys::exists),
     TYPE(2, Shape.ONE_KEY, READS, RedisKeys::type),
     TTL(2, Shape.ONE_KEY, READS, RedisKeys::ttl),
@@ -48,7 +49,7 @@ public enum RedisCommand {
     HSET(-4, Shape.FIELD_PAIRS, GROWS, RedisHashes::hset),
     HMSET(-4, Shape.FIELD_PAIRS, GROWS, RedisHashes::hmset),
     HSETNX(4, Shape.ONE_KEY, GROWS, RedisHashes::hsetnx),
-    HDEL(-3, Shape.ONE_KEY, UPDATES, RedisHashes::hdel),
+    HDEL(-3, Shape.ONE_KEY, SHRINKS, RedisHashes::hdel),
     HINCRBY(4, Shape.ONE_KEY, GROWS, RedisHashes::hincrby),
     HINCRBYFLOAT(4, Shape.ONE_KEY, GROWS, RedisHashes::hincrbyfloat);
 
@@ -99,10 +100,22 @@ public enum RedisCommand {
         return onlyReads() || this == GETSET || this == GETDEL || (this == SET && words.length > 3);
     }
 
+    /** Whether it may replace or delete its key's value, and answers with that. */
+    boolean returnsOldValue(byte[][] words) {
+        return this == GETSET
+                || this == GETDEL
+                || (this == SET
+                        && Arrays.stream(words).skip(3).map(Scalars::keyword).anyMatch("get"::equals));
+    }
+
+    boolean fits(byte[][] words) {
+        boolean unpaired = shape == (words.length % 2 == 0 ? Shape.KEY_PAIRS : Shape.FIELD_PAIRS);
+        return !unpaired && (arity > 0 ? words.length == arity : words.length >= -arity);
+    }
+
     /** The keys among the words. Throws {@link RedisError} if the words cannot make this command. */
     public List<byte[]> keysOf(byte[][] words) {
-        boolean unpaired = shape == (words.length % 2 == 0 ? Shape.KEY_PAIRS : Shape.FIELD_PAIRS);
-        if (unpaired || (arity > 0 ? words.length != arity : words.length < -arity)) {
+        if (!fits(words)) {
             throw RedisError.arity(keyword());
         }
         List<byte[]> keys = new ArrayList<>(1);

@@ -29,6 +29,10 @@ public final class RedisError extends RuntimeException {
         return new RedisError("WRONGTYPE Operation against a key holding the wrong kind of value");
     }
 
+    static RedisError longReply() {
+        return new RedisError("ERR the reply is over the limit of 16 MiB");
+    }
+
     static RedisError full() {
         return new RedisError("OOM a node is short of memory or disk, so nothing may be added");
     }

@@ -2,6 +2,7 @@ package io.muster.ext.redis;
 
 import static io.muster.ext.redis.RedisKeys.MAP;
 
+import io.muster.objects.map.LiveMap;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.Limits;
 import java.math.BigDecimal;
@@ -33,8 +34,7 @@ final class RedisHashes {
     }
 
     static void hstrlen(Keyspace space, byte[][] words, Resp reply) {
-        byte[] held = read(space, words[1], words[2]);
-        reply.integer(held == null ? 0 : held.length);
+        reply.integer(Scalars.lengthOf(find(space, words[1], words[2])));
     }
 
     static void hlen(Keyspace space, byte[][] words, Resp reply) {
@@ -49,7 +49,14 @@ final class RedisHashes {
     }
 
     static void hkeys(Keyspace space, byte[][] words, Resp reply) {
-        list(space, words[1], reply::array, (field, value) -> append(field, reply));
+        if (!space.rules().listsFieldsAlone()) {
+            list(space, words[1], reply::array, (field, value) -> append(field, reply));
+        } else if (look(space, words[1], "keys") instanceof Encoded fields) {
+            reply.array(fields.size());
+            fields.forEachText(field -> append(field, reply));
+        } else {
+            reply.array(0);
+        }
     }
 
     static void hvals(Keyspace space, byte[][] words, Resp reply) {
@@ -97,12 +104,33 @@ final class RedisHashes {
         reply.bulk(Scalars.toBytes(sum));
     }
 
-    /** Returns how many fields are new. If the map reaches its limit part of the way, the rest is taken back. */
+    /** Returns how many fields are new. */
     private static long putAll(Keyspace space, byte[][] words) {
         List<String> fields = new ArrayList<>();
         for (int i = 2; i < words.length; i += 2) {
             fields.add(field(words[i]));
         }
+        if (mayStopHalfway(space, words)) {
+            return putAllOrNone(space, words, fields);
+        }
+        long added = 0;
+        for (int i = 0; i < fields.size(); i++) {
+            Object isNew = space.call(MAP, words[1], "set", fields.get(i), Scalars.toValue(words[2 * i + 3]));
+            added += Boolean.TRUE.equals(isNew) ? 1 : 0;
+        }
+        return added;
+    }
+
+    /** Whether a limit of the map's own could refuse a field. */
+    private static boolean mayStopHalfway(Keyspace space, byte[][] words) {
+        long bytes =
+                Arrays.stream(words).mapToLong(word -> word.length + Long.BYTES).sum();
+        return !space.rules().takesLargeValues()
+                || (space.peekAt(words[1]) instanceof LiveMap map && !map.canGrowBy(words.length / 2, bytes));
+    }
+
+    /** Keeps a copy of each old value, to take back what was done. */
+    private static long putAllOrNone(Keyspace space, byte[][] words, List<String> fields) {
         List<@Nullable Object> replaced = new ArrayList<>();
         try {
             for (int i = 0; i < fields.size(); i++) {

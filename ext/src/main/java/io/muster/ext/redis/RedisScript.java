@@ -3,6 +3,7 @@ package io.muster.ext.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -10,15 +11,18 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import io.muster.state.apply.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Redis commands on the keys of one slot, which run in order as a single call: so they are atomic, and run once. The
  * call's result is a list of how many of them ran and the bytes of their replies.
  *
  * @param version of Redis's protocol, for the replies
- * @param whole whether all must run. If not, it stops once the replies are long, and the rest are sent again.
+ * @param whole whether all must run. If not, it stops once the replies are long or room has yet to be granted, and the
+ *     rest are sent again. If none ran, the first is a read with a long reply, which must come without the writes.
  */
 public record RedisScript(int version, boolean whole, List<Step> steps) {
     public static final String TYPE = "@redis";
@@ -27,9 +31,13 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     public static final int MAX_STEPS = 10_000;
 
     /** Leaves room in the result for one more reply of any size. */
-    private static final int LONG_REPLIES_BYTES = 24 << 10;
+    static final int LONG_REPLIES_BYTES = 24 << 10;
 
-    private static final int MAX_REPLIES_BYTES = Limits.MODEST_PAYLOAD_BYTES - 32;
+    static final int MAX_REPLIES_BYTES = Limits.MODEST_PAYLOAD_BYTES - 32;
+    static final byte[] NO_ROOM_FOR_TRANSACTION =
+            Status.FULL.result("a node is short of memory or disk, so the transaction did not run");
+
+    private static final int MAX_REPLY_BYTES = MAX_REPLIES_BYTES - LONG_REPLIES_BYTES;
 
     private static final byte[] LEFT_OUT =
             "-NOREPLY the transaction ran, but this reply is past its 16 MiB\r\n".getBytes(UTF_8);
@@ -72,57 +80,62 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
 
     /** Returns the call's result. */
     public byte[] run(Keyspace space) {
-        if (whole && space.isFull() && !onlyReads()) {
-            return Status.FULL.result("a node is short of memory or disk, so the transaction did not run");
+        if (!whole) {
+            return runWhile(space, _ -> Verdict.ADMITTED);
         }
-        ByteWriter replies = new ByteWriter();
-        long ran = whole ? runAll(space, replies) : runSome(space, replies);
-        return Values.result(List.of(ran, replies.toArray()));
+        return space.isFull() && !onlyReads() ? NO_ROOM_FOR_TRANSACTION : runAll(space);
     }
 
     /** Returns the reply. */
     byte[] runStep(int place, Keyspace space) {
         Resp reply = new Resp(new ByteWriter(), version);
-        run(steps.get(place), space, reply);
+        run(steps.get(place), space, reply, MAX_REPLY_BYTES);
         return reply.out().toArray();
     }
 
-    private int runSome(Keyspace space, ByteWriter replies) {
+    /** Asks about each command in turn, by its place, and stops at the first that is put off. Returns the call's result. */
+    byte[] runWhile(Keyspace space, IntFunction<Verdict> admission) {
         Resp reply = new Resp(new ByteWriter(), version);
-        int ran = 0;
-        for (; ran < steps.size() && replies.size() < LONG_REPLIES_BYTES; ran++) {
-            run(steps.get(ran), space, reply);
-            replies.raw(reply.out().array(), 0, reply.out().size());
+        Answers answers = new Answers();
+        for (int i = 0; i < steps.size() && answers.bytes < LONG_REPLIES_BYTES; i++) {
+            Verdict verdict = admission.apply(i);
+            if (verdict == Verdict.PUT_OFF) {
+                break;
+            } else if (verdict == Verdict.ADMITTED) {
+                run(steps.get(i), space, reply, MAX_REPLY_BYTES);
+            } else {
+                reply.error(RedisError.full().reply());
+            }
+            answers.add(reply.out().take());
         }
-        return ran;
+        return answers.asResult();
     }
 
-    /** Every change is made and every command answered, though perhaps only to say that its reply did not fit. */
-    private int runAll(Keyspace space, ByteWriter replies) {
+    /** Every command is answered, though perhaps only to say that its reply did not fit. */
+    private byte[] runAll(Keyspace space) {
         Resp reply = new Resp(new ByteWriter(), version);
+        Answers answers = new Answers();
         boolean overflowed = false;
         for (int i = 0; i < steps.size(); i++) {
-            long room = MAX_REPLIES_BYTES - replies.size() - (long) (steps.size() - i - 1) * LEFT_OUT.length;
+            long room = MAX_REPLIES_BYTES - answers.bytes - (long) (steps.size() - i - 1) * LEFT_OUT.length;
             // Skipped, or else ten thousand reads could each copy 16 MiB for nothing.
             boolean skipped = overflowed && steps.get(i).command.onlyReads();
             if (!skipped) {
-                run(steps.get(i), space, reply);
+                run(steps.get(i), space, reply, Math.min(room, MAX_REPLY_BYTES));
             }
-            if (skipped || reply.out().size() > room) {
-                overflowed = true;
-                replies.raw(LEFT_OUT);
-            } else {
-                replies.raw(reply.out().array(), 0, reply.out().size());
-            }
+            boolean leftOut = skipped || reply.out().size() > room;
+            overflowed |= leftOut;
+            answers.add(leftOut ? LEFT_OUT : reply.out().take());
         }
-        return steps.size();
+        return answers.asResult();
     }
 
     static boolean isOverLimit(Resp reply) {
         return reply.out().size() > MAX_REPLIES_BYTES;
     }
 
-    private static void run(Step step, Keyspace space, Resp reply) {
+    /** @param roomForOldValue how long a reply may be if nothing else will be left of the value that it shows */
+    private static void run(Step step, Keyspace space, Resp reply, long roomForOldValue) {
         reply.out().clear();
         RedisError error;
         try {
@@ -132,12 +145,16 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             if (space.isFull() && step.command.effect == Effect.GROWS) {
                 throw RedisError.full();
             }
+            if (step.command.returnsOldValue(step.words)
+                    && space.rules().keepsValuesTooLongToReturn()
+                    && ReplySizes.ofString(space.peekAt(step.words[1])) > roomForOldValue) {
+                throw RedisError.longReply();
+            }
             step.command.body.run(space, step.words, reply);
-            // No stored value is this long, so only a command that reads several can be, and it has changed nothing.
-            if (reply.out().size() <= MAX_REPLIES_BYTES - LONG_REPLIES_BYTES) {
+            if (reply.out().size() <= MAX_REPLY_BYTES) {
                 return;
             }
-            error = new RedisError("ERR the reply is over the limit of 16 MiB");
+            error = RedisError.longReply();
         } catch (RedisError refused) {
             error = refused;
         } catch (Refusal refusal) {
@@ -154,5 +171,24 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             case FULL -> RedisError.full();
             default -> new RedisError("ERR " + new String(result, 1, result.length - 1, UTF_8));
         };
+    }
+
+    /** The replies so far. They are copied only once more, into a result of just their size. */
+    private static final class Answers {
+        private final List<byte[]> replies = new ArrayList<>();
+        private int bytes;
+
+        void add(byte[] reply) {
+            replies.add(reply);
+            bytes += reply.length;
+        }
+
+        byte[] asResult() {
+            ByteWriter head = new ByteWriter().u8(Values.LIST).varint(2);
+            head.u8(Values.LONG).signed(replies.size()).u8(Values.BYTES).varint(bytes);
+            ByteWriter out = CommonResults.begin(head.size() + bytes).raw(head.array(), 0, head.size());
+            replies.forEach(out::raw);
+            return out.array();
+        }
     }
 }

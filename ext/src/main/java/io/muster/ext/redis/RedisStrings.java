@@ -24,8 +24,7 @@ final class RedisStrings {
     }
 
     static void strlen(Keyspace space, byte[][] words, Resp reply) {
-        byte[] held = read(space, words[1]);
-        reply.integer(held == null ? 0 : held.length);
+        reply.integer(Scalars.lengthOf(find(space, words[1])));
     }
 
     static void set(Keyspace space, byte[][] words, Resp reply) {
@@ -120,9 +119,13 @@ final class RedisStrings {
     }
 
     private static byte @Nullable [] read(Keyspace space, byte[] key) {
+        return Scalars.toBytes(find(space, key));
+    }
+
+    private static @Nullable Object find(Keyspace space, byte[] key) {
         String type = space.typeOf(key);
         if (type != null && (type.equals(COUNTER) || type.equals(VALUE))) {
-            return Scalars.toBytes(space.call(type, key, "get"));
+            return space.call(type, key, "get");
         }
         if (type != null && RedisKeys.exists(space, key)) {
             throw RedisError.wrongType();

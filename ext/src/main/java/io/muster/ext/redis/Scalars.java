@@ -67,6 +67,15 @@ public final class Scalars {
         throw new RedisError("WRONGTYPE the value is not a string or a number: use MUSTER.CALL");
     }
 
+    /** Of what {@link #toBytes} gives, or 0 for null. */
+    static int lengthOf(@Nullable Object value) {
+        if (value instanceof Encoded encoded && encoded.stringLength() >= 0) {
+            return encoded.stringLength();
+        }
+        byte[] bytes = toBytes(value);
+        return bytes == null ? 0 : bytes.length;
+    }
+
     static String format(double number) {
         if (Double.isFinite(number)) {
             return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();

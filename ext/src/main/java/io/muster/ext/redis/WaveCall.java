@@ -10,6 +10,8 @@ import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Dispatcher;
+import io.muster.state.apply.Purpose;
+import io.muster.state.apply.Verdict;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.Intent;
@@ -112,7 +114,22 @@ public final class WaveCall {
         return !full
                 && !space.room.isLocked(slot)
                 && steps.stream().allMatch(this::hasShortReply)
+                && reservesRoom(steps)
                 && add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
+    }
+
+    /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */
+    private boolean reservesRoom(List<RedisScript.Step> steps) {
+        if (!group.host.rules().admitsEveryCall()) {
+            return true;
+        }
+        ScriptBounds bounds = new ScriptBounds(steps, new RedisCall(group, space, Slots.firstKey(slot), full, replies));
+        if (bounds.replyBytes() > Wave.MOST_BYTES
+                || group.host.admitWork(Purpose.ORDINARY, bounds.growth(), bounds.replyBytes()) != Verdict.ADMITTED) {
+            return false;
+        }
+        group.host.chargeAhead(bounds.growth() + bounds.replyBytes());
+        return true;
     }
 
     /** All the slots' replies come at once, and no connection has made room for them. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.muster.ext.Extensions;
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
@@ -15,6 +16,7 @@ import io.muster.state.Caller;
 import io.muster.state.GroupStates;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
+import io.muster.state.core.Room;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
@@ -93,7 +95,7 @@ class RedisCallTest {
 
         assertThat(((List<?>) group.call(script(reader(), false, "GET k", "GET k"))).getFirst())
                 .isEqualTo(1L);
-        assertThat(run("MGET k k")).startsWith("-ERR the reply is over");
+        assertThat(replies(group.call(script(reader(), false, "MGET k k")))).startsWith("-ERR the reply is over");
         assertThat(replies(group.call(script(generated(2, 1), true, "GET k", "GET k", "STRLEN k", "DEL k"))))
                 .matches("\\$9437184 x+ (-NOREPLY the transaction ran[^-:]*){2} :1");
         assertThat(group.state.view().objectCount()).isZero();
@@ -117,6 +119,72 @@ class RedisCallTest {
         assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(30_000_000);
     }
 
+    @Test
+    void aValueThatIsTooLongToReturnIsLeftAsItWas() {
+        group.send(generated(2, 1).call("value", "k", "set", new byte[17 << 20]));
+
+        assertThat(run("GETDEL k", "GETSET k x", "SET k x GET", "STRLEN k"))
+                .matches("(-ERR the reply is over the limit of 16 MiB ){3}:" + (17 << 20));
+        assertThat(run("SET k x XX", "GETDEL k")).isEqualTo("+OK $1 x");
+    }
+
+    @Test
+    void aTransactionDestroysNoValueWhoseReplyItMustLeaveOut() {
+        run("SET k " + "x".repeat(9 << 20), "SET {k}2 " + "y".repeat(9 << 20));
+
+        assertThat(replies(group.call(script(generated(2, 1), true, "GETDEL k", "GETDEL {k}2", "EXISTS k {k}2"))))
+                .endsWith("x -ERR the reply is over the limit of 16 MiB :1");
+    }
+
+    @Test
+    void anEntryOfVersion3StillDestroysSuchAValue() {
+        group.send(generated(2, 1).call("value", "k", "set", new byte[17 << 20]));
+        group.state.follow(LogRules.VERSION_3);
+
+        assertThat(run("GETDEL k", "EXISTS k")).matches("-ERR the reply is over.* :0");
+    }
+
+    @Test
+    void aFullNodeRunsATransactionThatAddsNothing() {
+        run("SET k 5", "HSET {k}h a 1 b 2", "SET {k}v text");
+        group.full = true;
+        group.state.allow(new Room(1L << 40, -1, 1 << 20, false));
+
+        assertThat(replies(group.call(script(generated(2, 1), true, "INCR k", "HDEL {k}h a", "DEL k", "INCR k"))))
+                .isEqualTo(":6 :1 :1 :1");
+        group.state.allow(new Room(0, -25 << 20, -17 << 20, false));
+        assertThat(replies(group.call(script(generated(2, 2), true, "GET k", "DEL k {k}h", "GETDEL {k}v"))))
+                .isEqualTo("$1 1 :2 $4 text");
+    }
+
+    @Test
+    void fieldsAreListedHoweverLongTheirValues() {
+        run("HSET k a " + "x".repeat(9 << 20), "HSET k b " + "x".repeat(9 << 20));
+
+        assertThat(run("HKEYS k")).isEqualTo("*2 $1 a $1 b");
+        assertThat(replies(group.call(script(reader(), false, "HKEYS k", "HKEYS {k}none"))))
+                .isEqualTo("*2 $1 a $1 b *0");
+    }
+
+    @Test
+    void aPipelineLeavesALongReadToACallThatIsNotRecorded() {
+        run("SET {k}model " + "x".repeat(100_000));
+
+        assertThat(run("INCR k", "GET {k}model", "INCR k")).isEqualTo(":1");
+        assertThat(run("GET {k}model", "INCR k")).isEmpty();
+        assertThat(group.counter("k")).isEqualTo(1L);
+    }
+
+    @Test
+    void aTransactionNeedsRoomForShowingWhatItHasJustWritten() {
+        String[] commands = Collections.nCopies(100, "GET k").toArray(String[]::new);
+        commands[0] = "SET k " + "x".repeat(100_000);
+        group.state.allow(new Room(1L << 40, 5 << 20, 5 << 20, false));
+
+        assertThat(group.call(script(generated(2, 1), true, commands))).isEqualTo(Status.FULL);
+        assertThat(group.state.view().objectCount()).isZero();
+    }
+
     private String run(String... commands) {
         return replies(group.call(script(generated(1, ++sequence), false, commands)));
     }
@@ -133,7 +201,7 @@ class RedisCallTest {
         return new RedisScript.Step(RedisCommand.named(Scalars.keyword(words[0])), words);
     }
 
-    private static CallView script(Caller caller, boolean whole, String... commands) {
+    static CallView script(Caller caller, boolean whole, String... commands) {
         return script(caller, RedisScript.METHOD, whole, commands);
     }
 

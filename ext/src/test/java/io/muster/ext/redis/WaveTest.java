@@ -2,6 +2,7 @@ package io.muster.ext.redis;
 
 import static io.muster.state.Caller.generated;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.ext.Extensions;
@@ -12,6 +13,7 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.GroupStates;
 import io.muster.state.Replica;
+import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +71,19 @@ class WaveTest {
         assertThat(make(hold(wave, 1))).isEqualTo(false);
         group.full = false;
         assertThat(make(hold(wave, "a", new long[] {0}, "SET a 1"))).isEqualTo(true);
+    }
+
+    @Test
+    void commandsAreHeldOnlyWithRoomForWhatTheyAddAndShow() {
+        String load = IntStream.range(0, 1000).mapToObj(i -> " {a}" + i + " 1").collect(joining("", "MSET", ""));
+        group.state.allow(new Room(300_000, 1L << 40, 1L << 40, false));
+        assertThat(make(hold(wave, "a", new long[] {0}, load))).isEqualTo(true);
+        assertThat(make(hold(wave, "b", new long[] {1}, load.replace("{a}", "{b}"))))
+                .isEqualTo(false);
+
+        group.state.allow(Room.UNLIMITED);
+        assertThat(make(hold(wave, "c", new long[] {2, 3, 4}, "SET c " + "x".repeat(40_000), "GET c", "GET c")))
+                .isEqualTo(false);
     }
 
     @Test

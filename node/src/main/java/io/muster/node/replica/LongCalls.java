@@ -18,9 +18,6 @@ import io.muster.state.records.Envelope;
  * put off at first, and then refused.
  */
 final class LongCalls {
-    /** With this, the start of a call is refused as the whole would be, unless it has a record. */
-    private static final Room NO_ROOM = new Room(0, Integer.MIN_VALUE, Integer.MIN_VALUE, true);
-
     private static final byte[] PUT_OFF = Status.LATER.result("a replica is short of room for so long a call");
     private static final long PATIENCE_MILLIS = 3000;
 
@@ -66,6 +63,6 @@ final class LongCalls {
         int length = call.argumentsOffset() + KEPT_ARGUMENT_BYTES - run.start();
         ByteWriter start = new ByteWriter(length).raw(run.array(), run.start(), length);
         Envelopes.end(start, 0);
-        return Commands.calls(0, services.clock().clusterTime(), NO_ROOM, start.array(), 0, length);
+        return Commands.calls(0, services.clock().clusterTime(), Room.NONE, start.array(), 0, length);
     }
 }

@@ -1,7 +1,6 @@
 package io.muster.objects.core;
 
 import io.muster.objects.compat.LogRules;
-import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Limits;
 import org.jspecify.annotations.Nullable;
@@ -42,11 +41,22 @@ public interface Invocation extends Context {
      * change and any large allocation. The amount must be the same on every replica, and is free if it is not positive.
      */
     default void reserve(long bytes) {
-        reserveFootprint(Footprint.atMost(bytes));
+        reserveFootprint(rules().footprint(bytes));
     }
 
-    /** The same for several values, given the sum of {@link Footprint#atMost} for each. */
+    /** The same for several values, given the sum of {@link LogRules#footprint} for each. */
     default void reserveFootprint(long bytes) {}
+
+    /**
+     * Takes room for a result that may be longer than the call, and returns it, or throws {@code Refusal}. So it must
+     * come before any change. A method that only reads need not ask, since it can be refused afterwards.
+     */
+    default byte[] reserveResult(byte[] result) {
+        return result;
+    }
+
+    /** The same for a result that is yet to be made. */
+    default void reserveResult(long length) {}
 
     /** Throws {@code Refusal} unless so much more is free, which the call needs only for a while. */
     default void requireFree(long bytes) {}

@@ -116,6 +116,15 @@ abstract class Entries implements LiveObject {
         }
     }
 
+    final void scan(KeyTree.Visitor visitor) {
+        tree.scan(null, visitor);
+    }
+
+    /** Whether it can take so many more keys and bytes within its own limits. */
+    public final boolean canGrowBy(int keys, long bytes) {
+        return size + (long) keys <= MAX_KEYS && weight + bytes <= MAX_WEIGHT;
+    }
+
     final KeyTree.Cursor cursor() {
         return tree.new Cursor();
     }

@@ -17,6 +17,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of a map. It extends its contents rather than holding them, to save each map an object. */
@@ -73,18 +74,27 @@ public final class LiveMap extends Entries {
         }
     }
 
+    /** The key's value in one of the forms of {@link StoredValues}, or null. */
+    public @Nullable Object stored(Key key) {
+        return get(key);
+    }
+
+    /** Shows the keys in order with their stored values, until the visitor returns false. */
+    public void forEachStored(BiPredicate<Key, Object> visitor) {
+        scan(visitor::test);
+    }
+
     private void applyOther(Invocation call, Arguments arguments) {
         switch (call.method()) {
-            case "put" -> call.complete(StoredValues.result(put(call, arguments, true)));
-            case "put-if-absent" -> call.complete(StoredValues.result(put(call, arguments, false)));
-            case "set" -> call.complete(CommonResults.of(put(call, arguments, true) == null));
+            case "put", "put-if-absent", "set" -> call.complete(put(call, arguments));
             case "compare-and-set" -> call.complete(CommonResults.of(compareAndSet(call, arguments)));
             case "remove" -> {
                 Key key = arguments.key("KEY");
                 arguments.end();
                 Object old = get(key);
+                byte[] result = call.reserveResult(StoredValues.result(old));
                 store(call, key, old, null);
-                call.complete(StoredValues.result(old));
+                call.complete(result);
             }
             case "merge-all" -> {
                 if (!tryShort(call, true)) {
@@ -115,15 +125,18 @@ public final class LiveMap extends Entries {
         }
     }
 
-    private @Nullable Object put(Invocation call, Arguments arguments, boolean overwrite) {
+    private byte[] put(Invocation call, Arguments arguments) {
         Key key = arguments.key("KEY");
         byte[] value = arguments.presentValue("VALUE");
         arguments.end();
         Object old = get(key);
-        if (overwrite || old == null) {
+        byte[] result = call.method().equals("set")
+                ? CommonResults.of(old == null)
+                : call.reserveResult(StoredValues.result(old));
+        if (old == null || !call.method().equals("put-if-absent")) {
             store(call, key, old, value);
         }
-        return old;
+        return result;
     }
 
     private boolean compareAndSet(Invocation call, Arguments arguments) {
@@ -151,7 +164,12 @@ public final class LiveMap extends Entries {
         Merges merges = Merges.readOne(new Arguments(call));
         Merges.Part only = merges.parts().get(0);
         Layout layout = only.total().layout();
-        call.reserve((long) layout.type().width() * layout.length());
+        long resultBytes = (long) layout.type().width() * layout.length();
+        if (call.rules().admitsEveryCall()) {
+            call.reserveResult(resultBytes);
+        } else {
+            call.reserve(resultBytes);
+        }
         MergeStep.applyAll(merges, this, call);
         return StoredValues.result(get(only.key()));
     }
@@ -168,7 +186,7 @@ public final class LiveMap extends Entries {
     private void mergeCombined(Invocation call) {
         ShortMerges merges = ShortMerges.readCombined(call.arguments());
         if (merges == null) {
-            merge(Merges.readCombined(call.arguments()), call);
+            merge(Merges.readToApply(call.arguments()), call);
         } else if (merges.tryApply(this, call)) {
             call.complete(CommonResults.NULL);
         } else {

@@ -1,8 +1,8 @@
 package io.muster.objects.map;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
-import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +11,16 @@ final class MergeGrowth {
     /** What a key takes in a total that is on its way, beside its own bytes and its value. */
     static final int HEAP_BYTES_PER_KEY = 128;
 
+    private final LogRules rules;
     private int newKeys;
     private long weight;
 
     /** What has yet to be reserved. */
     private long room;
+
+    MergeGrowth(LogRules rules) {
+        this.rules = rules;
+    }
 
     /** A node that cannot see the map takes every key to be new. */
     static long estimate(@Nullable LiveObject map, Key key, int elements) {
@@ -29,7 +34,7 @@ final class MergeGrowth {
 
     /** Counts the room for a value of this weight in place of {@code old}. Returns whether it needs any. */
     boolean addRoom(Key key, @Nullable Object old, long newWeight) {
-        long bytes = Footprint.atMost(Math.max(0, Entries.roomFor(key, old, newWeight)));
+        long bytes = rules.footprint(Math.max(0, Entries.roomFor(key, old, newWeight)));
         room += bytes;
         return bytes > 0;
     }

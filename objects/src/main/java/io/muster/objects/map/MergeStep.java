@@ -37,7 +37,7 @@ final class MergeStep {
     /** Merges into every key or none. */
     static void applyAll(Merges merges, Entries map, Invocation call) {
         List<MergeStep> steps = stepsOf(merges, map, call.rules().sums());
-        MergeGrowth growth = new MergeGrowth();
+        MergeGrowth growth = new MergeGrowth(call.rules());
         growth.addRoom(Merges.roomForOldValues(steps.size()));
         long largestNew = 0;
         for (MergeStep step : steps) {
@@ -57,13 +57,13 @@ final class MergeStep {
         }
     }
 
-    /** A step takes dozens of times the bytes that ask for it, so those of a wide call are made anew for each pass. */
+    /** A step holds its key's old value and a copy, so those of many keys are made anew for each pass. */
     private static List<MergeStep> stepsOf(Merges merges, Entries map, Sums sums) {
         List<Merges.Part> parts = merges.parts();
         if (parts.size() == 1) {
             return List.of(new MergeStep(parts.get(0), map, sums));
         }
-        List<MergeStep> steps = new AbstractList<>() {
+        return new AbstractList<>() {
             @Override
             public MergeStep get(int index) {
                 return new MergeStep(parts.get(index), map, sums);
@@ -74,7 +74,6 @@ final class MergeStep {
                 return parts.size();
             }
         };
-        return merges.isWide() ? steps : List.copyOf(steps);
     }
 
     /** By weight, since a vector of 64-bit elements may be an accumulator on one replica and encoded on another. */

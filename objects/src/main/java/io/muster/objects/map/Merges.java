@@ -24,6 +24,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one or more calls merge into a map: a total for each key. */
@@ -132,7 +133,7 @@ final class Merges implements Partial {
         }
         Merge merge = arguments.merge();
         arguments.end();
-        List<Part> encoded = new EncodedParts(merge, in.array(), starts, count);
+        List<Part> encoded = new EncodedParts(in.array(), starts, count, at -> new Total(merge, Operand.read(at)));
         List<Part> parts = count > MAX_UNPACKED_KEYS ? encoded : new ArrayList<>(encoded);
         parts.forEach(part -> arguments.checkFits(merge, part.total.layout()));
         return new Merges(merge, true, parts, 1);
@@ -151,16 +152,38 @@ final class Merges implements Partial {
 
     /** Reads what {@link #writeTo} wrote. */
     static Merges readCombined(ByteReader in) {
+        return readCombined(in, Integer.MAX_VALUE);
+    }
+
+    /** The same, for a map to take in. It cannot absorb others. */
+    static Merges readToApply(ByteReader in) {
+        return readCombined(in, MAX_UNPACKED_KEYS);
+    }
+
+    private static Merges readCombined(ByteReader in, int mostUnpacked) {
         Merge merge = Merge.read(in);
         int members = in.natural();
         boolean isMergeAll = in.bool();
+        int count = isMergeAll ? in.count() : 1;
         List<Part> parts = new ArrayList<>(1);
-        for (int left = isMergeAll ? in.count() : 1; left > 0; left--) {
+        int[] starts = count > mostUnpacked ? new int[count] : null;
+        Key previous = null;
+        for (int i = 0; i < count; i++) {
+            int start = in.position();
             Key key = Key.read(in, "a key");
-            if (!parts.isEmpty() && key.compareTo(parts.get(parts.size() - 1).key) <= 0) {
+            if (previous != null && key.compareTo(previous) <= 0) {
                 throw new MalformedException("the keys of combined merges must rise");
             }
-            parts.add(new Part(key, Total.read(merge, in)));
+            previous = key;
+            Total total = Total.read(merge, in);
+            if (starts == null) {
+                parts.add(new Part(key, total));
+            } else {
+                starts[i] = start;
+            }
+        }
+        if (starts != null) {
+            parts = new EncodedParts(in.array(), starts, count, at -> Total.read(merge, at));
         }
         return new Merges(merge, isMergeAll, parts, members);
     }
@@ -172,11 +195,6 @@ final class Merges implements Partial {
             out.varint(parts.size());
         }
         parts.forEach(part -> part.total.writeTo(part.key.writeTo(out)));
-    }
-
-    /** Whether each look at a part gives a new one. */
-    boolean isWide() {
-        return parts instanceof EncodedParts;
     }
 
     List<Part> parts() {
@@ -292,13 +310,13 @@ final class Merges implements Partial {
 
     /** The checked entries of a merge-all, where they lie in the call. */
     private static final class EncodedParts extends AbstractList<Part> {
-        private final Merge merge;
+        private final Function<ByteReader, Total> reader;
         private final byte[] bytes;
         private final int[] starts;
         private final int count;
 
-        EncodedParts(Merge merge, byte[] bytes, int[] starts, int count) {
-            this.merge = merge;
+        EncodedParts(byte[] bytes, int[] starts, int count, Function<ByteReader, Total> reader) {
+            this.reader = reader;
             this.bytes = bytes;
             this.starts = starts;
             this.count = count;
@@ -307,7 +325,7 @@ final class Merges implements Partial {
         @Override
         public Part get(int index) {
             ByteReader in = new ByteReader(bytes, starts[index], bytes.length - starts[index]);
-            return new Part(Key.readAnyLength(in), new Total(merge, Operand.read(in)));
+            return new Part(Key.readAnyLength(in), reader.apply(in));
         }
 
         @Override

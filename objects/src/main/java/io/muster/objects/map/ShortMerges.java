@@ -160,7 +160,7 @@ final class ShortMerges implements Partial {
         ShortValue held = new ShortValue();
         KeyTree.Cursor cursor = map.cursor();
         int keys = 0;
-        MergeGrowth growth = new MergeGrowth();
+        MergeGrowth growth = new MergeGrowth(call.rules());
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
             if (old == null) {
@@ -203,7 +203,7 @@ final class ShortMerges implements Partial {
         }
         ByteWriter out =
                 merge.writeTo(new ByteWriter()).varint(members).bool(true).varint(keys);
-        return Merges.readCombined(
+        return Merges.readToApply(
                 new ByteReader(out.raw(parts.array(), 0, parts.size()).toArray()));
     }
 

@@ -18,6 +18,7 @@ import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.BitSet;
@@ -81,7 +82,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                         Contributions.readCombined(
                                 call.arguments(), call.rules().hasFingerprints()),
                         call);
-            case "total" -> await(readRound(arguments), call);
+            case "total" -> {
+                long round = readRound(arguments);
+                reserveKnownResult(round, call);
+                await(round, call);
+            }
             case "keep-from" -> {
                 finished.keepFrom(readRound(arguments));
                 forgetOldest(call);
@@ -107,7 +112,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                 case "fail" -> throw RefusedParty.refusalIn(arguments);
                 default -> PartyValue.read(arguments, call.method().equals("broadcast"));
             };
-        } catch (Refusal invalid) {
+        } catch (Refusal | MalformedException fault) {
+            if (fault instanceof MalformedException && !call.rules().failsRoundsOnEveryRefusal()) {
+                throw fault;
+            }
+            Refusal invalid = fault instanceof Refusal refusal ? refusal : Refusal.ofMalformed(call.method(), fault);
             ByteReader again = new ByteReader(in.array(), start, in.position() + in.remaining() - start);
             if (!call.rules().failsRounds() || !onRefusal(again, String.valueOf(invalid.getMessage()), call)) {
                 throw invalid;
@@ -156,6 +165,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         }
         if (given.waits()) {
             requireAwaitable(number);
+            reserveKnownResult(number, call);
         } else if (!isOver(number)) {
             requireNotAborted();
         }
@@ -171,6 +181,13 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
             call.complete(result);
         } else {
             answerOrPark(number, given.members(), call);
+        }
+    }
+
+    private void reserveKnownResult(long number, Invocation call) {
+        FinishedRounds.Round ended = finished.get(number);
+        if (ended != null) {
+            call.reserveResult(ended.result);
         }
     }
 

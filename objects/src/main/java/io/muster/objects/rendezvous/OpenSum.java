@@ -3,7 +3,6 @@ package io.muster.objects.rendezvous;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.rendezvous.Contribution.Terms;
-import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.objects.vectors.Accumulator;
@@ -11,9 +10,6 @@ import io.muster.objects.vectors.Merge;
 import io.muster.objects.vectors.Total;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
-import io.muster.protocol.ElementType;
-import io.muster.protocol.Layout;
-import io.muster.protocol.PackedLongs;
 import io.muster.protocol.Status;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,6 +56,11 @@ final class OpenSum extends OpenRound {
             throw new Refusal(Status.OVERFLOW, "the total of round " + number + " might not fit");
         } else {
             call.reserve((long) Long.BYTES * (accumulator.layout().length() - carries.length));
+            // For the copies of the sum, and of the carries if it has any, that last until this has been added.
+            call.requireFree(
+                    call.rules().admitsEveryCall()
+                            ? (long) Long.BYTES * (total.layout().length() + carries.length)
+                            : 0);
             addWrapping(total);
         }
     }
@@ -75,28 +76,19 @@ final class OpenSum extends OpenRound {
 
     /** A total's own elements fit their type, so the difference that it makes tells them. */
     private void addWrapping(Total total) {
-        long[] before = elementsAtTopBits();
+        Accumulator before = accumulator.snapshot();
         total.mergeInto(accumulator);
-        long[] after = elementsAtTopBits();
-        carries = Arrays.copyOf(carries, before.length);
-        for (int i = 0; i < before.length; i++) {
-            long added = after[i] - before[i];
-            if (((before[i] ^ after[i]) & (added ^ after[i])) < 0) {
+        carries = Arrays.copyOf(carries, accumulator.layout().length());
+        // Shifted up, 32-bit elements wrap where longs do.
+        int shift = Long.SIZE - Byte.SIZE * accumulator.layout().type().width();
+        for (int i = 0; i < carries.length; i++) {
+            long held = before.integerAt(i) << shift;
+            long sum = accumulator.integerAt(i) << shift;
+            long added = sum - held;
+            if (((held ^ sum) & (added ^ sum)) < 0) {
                 carries[i] += Long.signum(added);
             }
         }
-    }
-
-    /** Shifted up, 32-bit elements wrap where longs do. */
-    private long[] elementsAtTopBits() {
-        ByteReader in = CommonResults.valueOf(accumulator.encodeResult());
-        Layout layout = Layout.read(in, in.u8());
-        if (layout.type() == ElementType.INT64) {
-            return layout.isScalar() ? new long[] {in.signed()} : PackedLongs.readElements(in, layout.length());
-        }
-        long[] elements = new long[layout.length()];
-        Arrays.setAll(elements, i -> (long) in.i32() << Integer.SIZE);
-        return elements;
     }
 
     @Override

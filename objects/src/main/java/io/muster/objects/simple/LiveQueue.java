@@ -81,12 +81,12 @@ public final class LiveQueue implements LiveObject {
         switch (call.method()) {
             case "size" -> call.complete(size);
             case "peek" -> call.complete(oldest == null ? CommonResults.NULL : StoredValues.result(oldest.stored));
-            case "poll" -> call.complete(oldest == null ? CommonResults.NULL : remove(oldest));
+            case "poll" -> call.complete(oldest == null ? CommonResults.NULL : remove(oldest, call));
             case "take" -> {
                 if (oldest == null) {
                     takers.add(call.park());
                 } else {
-                    call.complete(remove(oldest));
+                    call.complete(remove(oldest, call));
                 }
             }
             default -> throw TYPE.noSuchMethod(call);
@@ -119,7 +119,8 @@ public final class LiveQueue implements LiveObject {
         itemBytes += HEAP_BYTES_PER_ITEM + item.length;
     }
 
-    private byte[] remove(Link first) {
+    private byte[] remove(Link first, Invocation call) {
+        byte[] item = call.reserveResult(StoredValues.result(first.stored));
         oldest = first.next;
         if (oldest == null) {
             newest = null;
@@ -127,7 +128,7 @@ public final class LiveQueue implements LiveObject {
         size--;
         itemBytes -= HEAP_BYTES_PER_ITEM + StoredValues.resultLength(first.stored);
         removedBytes += first.heapBytes();
-        return StoredValues.result(first.stored);
+        return item;
     }
 
     @Override

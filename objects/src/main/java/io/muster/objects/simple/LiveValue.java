@@ -63,13 +63,18 @@ public final class LiveValue implements LiveObject {
             case "await" -> {
                 arguments.end();
                 if (isSet()) {
-                    call.complete(result());
+                    call.complete(call.reserveResult(result()));
                 } else {
                     waiters.add(call.park());
                 }
             }
             default -> throw TYPE.noSuchMethod(call);
         }
+    }
+
+    /** In one of the forms of {@link StoredValues}. */
+    public Object stored() {
+        return stored;
     }
 
     private boolean isSet() {
@@ -81,6 +86,7 @@ public final class LiveValue implements LiveObject {
     }
 
     private void set(byte[] value, Invocation call) {
+        call.reserveResult(waiters.size() == 0 ? 0 : value.length);
         call.reserve(value.length - StoredValues.resultLength(stored));
         stored = StoredValues.of(value);
         if (isSet()) {

@@ -13,6 +13,11 @@ public final class Refusal extends RuntimeException {
         this.status = status;
     }
 
+    /** For arguments that could not be decoded. */
+    public static Refusal ofMalformed(String method, RuntimeException cause) {
+        return new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + method + "': " + cause.getMessage());
+    }
+
     public byte[] result() {
         return status.result(String.valueOf(getMessage()));
     }

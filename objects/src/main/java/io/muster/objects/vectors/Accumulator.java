@@ -84,6 +84,11 @@ public final class Accumulator {
         return HEAP_BYTES_WHEN_EMPTY + (long) HEAP_BYTES_PER_CHUNK * chunks.length + chunkBytes;
     }
 
+    /** One element of an accumulator of integers. */
+    public long integerAt(int place) {
+        return ((IntegerChunk) chunks[place / Chunk.LENGTH]).values[place % Chunk.LENGTH];
+    }
+
     /** The first element at which adding the operand would overflow, or -1. */
     int firstOverflow(Operand operand) {
         if (hasRoomFor(operand.magnitude(), !operand.isSparse())) {
@@ -91,7 +96,7 @@ public final class Accumulator {
         }
         for (int i = 0; i < operand.count(); i++) {
             int place = operand.indexAt(i);
-            long held = ((IntegerChunk) chunks[place / Chunk.LENGTH]).values[place % Chunk.LENGTH];
+            long held = integerAt(place);
             long added = operand.values().longAt(i);
             long sum = held + added;
             if (((held ^ sum) & (added ^ sum)) < 0 || (layout.type() == ElementType.INT32 && sum != (int) sum)) {

@@ -38,6 +38,9 @@ final class RedisSession {
     private @Nullable AnyCall lastCall;
     private long queuedBytes;
     private boolean ordersByKey;
+    /** The next command is a read with a long reply, which its group will not record with the writes behind it. */
+    private boolean readsApart;
+
     private boolean hasQuit;
 
     RedisSession(RedisPort port, RedisCaller caller, ByteWriter replies, Runnable onAuthenticated) {
@@ -227,11 +230,17 @@ final class RedisSession {
             if (request.step == null || request.slot != first.slot || !fits) {
                 break;
             }
+            if (readsApart && !steps.isEmpty() && !request.step.command().onlyReads()) {
+                break;
+            }
             steps.add(request.step);
         }
+        readsApart = false;
         caller.call(new RedisScript(reply().version(), false, steps), RedisScript.METHOD, (status, result) -> {
             if (status == Status.OK) {
-                for (long ran = copyReplies(result, reply()); ran > 0; ran--) {
+                long ran = copyReplies(result, reply());
+                readsApart = ran == 0;
+                for (; ran > 0; ran--) {
                     take();
                 }
                 return;

@@ -11,12 +11,10 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.apply.RoomAccount.Purpose;
 import io.muster.state.core.Replies;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
-import io.muster.state.records.CallRecord;
 import io.muster.state.records.Envelope;
 import io.muster.state.records.ResultPool;
 import io.muster.state.types.StoredType;
@@ -28,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * is left in the host. What is public here is all that an {@link Extension} is given of its group.
  */
 public final class Dispatcher {
-    private static final int NEW_OBJECT_BYTES = 200;
+    /** Beside its name. */
+    public static final int NEW_OBJECT_BYTES = 200;
 
     public final TypeTable types;
     public final GroupNamespaces namespaces;
@@ -117,13 +116,14 @@ public final class Dispatcher {
 
     /**
      * Tells the call's object, if others may wait there for this call, that it was refused for good. The others may be
-     * yet to come, so the object is made, unless the group is so full that they could not make it either.
+     * yet to come, so the object is made, unless even the last of the reserve is spent.
      */
     void reportRefusal(NamespaceState space, CallView call, long key, boolean full, byte[] refusal, Replies replies) {
         ObjectType type =
                 types.named(call.bytes(), call.type().offset(), call.type().length());
         StoredObject found = space.objectOf(call, key);
-        if (type == null || !host.rules().failsRounds() || (found == null && full)) {
+        boolean mayCreate = host.rules().failsRoundsOnEveryRefusal() ? host.account.hasRoomForNotice() : !full;
+        if (type == null || !host.rules().failsRounds() || (found == null && !mayCreate)) {
             return;
         }
         StoredObject object = found == null ? create(call, type) : found;
@@ -138,8 +138,7 @@ public final class Dispatcher {
     }
 
     private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
-        // The calls that a hook makes for one of its own have no identity, and cannot be put off
-        // once the first has run.
+        // The calls that a hook makes for one of its own have no identity. It has had them admitted together.
         if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
         }
@@ -153,10 +152,7 @@ public final class Dispatcher {
 
     /** A read has changed nothing, so it can still be refused once the size of its result is known. */
     private void checkResult(ResultPool results) {
-        if (host.ending() == ObjectHost.Ending.BYTES
-                && host.result().length > CallRecord.MAX_PACKED
-                && host.account.isChecking()
-                && results.intern(host.result()).holders == 0) {
+        if (host.ending() == ObjectHost.Ending.BYTES && host.needsRoomFor(host.result(), results)) {
             host.account.checkResult(host.result().length);
         }
     }

@@ -25,6 +25,7 @@ import io.muster.state.namespace.Waits;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.Client;
 import io.muster.state.records.Envelope;
+import io.muster.state.records.ResultPool;
 import io.muster.state.table.CopyOnWrite;
 import java.util.List;
 import java.util.Objects;
@@ -114,6 +115,27 @@ public final class ObjectHost implements Invocation {
     /** For deferred calls, whose primary has already checked them against the room. */
     public void chargeOutcomes(long charge, long putOff) {
         account.chargeOutcomes(charge, putOff);
+    }
+
+    /**
+     * For a hook, before the first of the calls that it makes in place of one: whether they may add so much to objects,
+     * and have a result of this length. They are charged as they run. If the hook then says that there was no room, its
+     * call is put off or refused as this says.
+     */
+    public Verdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
+        return account.admitWork(purpose, growthFootprint, resultLength);
+    }
+
+    /** For work that has been admitted, and is left to a later call. */
+    public void chargeAhead(long footprint) {
+        account.addData(footprint);
+    }
+
+    /** Whether recording the result of the call in hand would add to the pool, and that is subject to a check. */
+    boolean needsRoomFor(byte[] candidate, ResultPool results) {
+        return candidate.length > CallRecord.MAX_PACKED
+                && account.isChecking()
+                && results.intern(candidate).holders == 0;
     }
 
     /** Runs a method that only reads, or throws {@link Refusal}. */
@@ -289,6 +311,23 @@ public final class ObjectHost implements Invocation {
     }
 
     @Override
+    public byte[] reserveResult(byte[] candidate) {
+        // A read has no namespace here, and its result is checked once it has ended.
+        if (mayChange && rules().admitsEveryCall() && needsRoomFor(candidate, space().clients.results)) {
+            space().clients.results.forgetUnheld();
+            account.reserveResult(candidate.length);
+        }
+        return candidate;
+    }
+
+    @Override
+    public void reserveResult(long length) {
+        if (rules().admitsEveryCall()) {
+            account.reserveResult(length);
+        }
+    }
+
+    @Override
     public void requireFree(long bytes) {
         account.requireFree(bytes);
     }
@@ -421,7 +460,7 @@ public final class ObjectHost implements Invocation {
         } catch (Refusal refusal) {
             throw refusal;
         } catch (MalformedException e) {
-            throw new Refusal(Status.BAD_ARGUMENT, "bad arguments for '" + name + "': " + e.getMessage());
+            throw Refusal.ofMalformed(name, e);
         } catch (RuntimeException e) {
             countFault();
             // Not its message, which the JVM leaves out once code is compiled, and so differs between replicas.

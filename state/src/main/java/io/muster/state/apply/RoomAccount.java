@@ -1,31 +1,22 @@
 package io.muster.state.apply;
 
 import io.muster.objects.compat.LogRules;
-import io.muster.objects.values.Footprint;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Room;
+import io.muster.state.records.CallRecord;
 import io.muster.state.records.ResultPool;
 
 /**
  * Checks each call against its log entry's {@link Room}. A call that adds no more than about its own size has been paid
  * for by its place in the log, which a node bounds. What it adds beyond that is charged, and must fit under the ceiling.
+ * What no check foresaw is charged afterwards, and no ordinary call starts until the ceiling has caught up with that.
  * Every replica must decide alike, so nothing here may depend on a node's heap or caches.
  */
 final class RoomAccount {
-    /** What a call is for, which decides how much of the room it may use. */
-    enum Purpose {
-        ORDINARY,
-        /** It may free room, so it may go past the reserve, which a burst of other calls can overdraw. */
-        FREEING,
-        /** It is a named client's only way to free its results, so it may go furthest. */
-        CHECKPOINT,
-        /** It cannot be stopped, or must run for the cluster to be emptied. */
-        UNCHECKED
-    }
 
     /** What a call may add for each of its own bytes without being charged. */
     private static final int PREPAID_PER_BYTE = 2;
@@ -55,6 +46,11 @@ final class RoomAccount {
     private long reserved;
     private long data;
     private long records;
+    /** The cost of the result that the call is about to give. It is charged only once it has been recorded. */
+    private long expected;
+    /** What a freeing call has moved from its object to its result. */
+    private long freed;
+
     private boolean wasShort;
     private boolean wasPutOff;
 
@@ -95,7 +91,7 @@ final class RoomAccount {
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
-        data = reserved = 0;
+        data = reserved = expected = freed = 0;
         records = recordBytes;
     }
 
@@ -120,6 +116,30 @@ final class RoomAccount {
         freeing = purpose == Purpose.FREEING;
         checkpoint = purpose == Purpose.CHECKPOINT;
         check(0, 0);
+        if (purpose == Purpose.ORDINARY && reserved == 0) {
+            requireChargesWithinCeiling(records);
+        }
+    }
+
+    /** As {@link ObjectHost#admitWork}. */
+    Verdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
+        wasShort = wasPutOff = false;
+        try {
+            admit(purpose);
+            reserveResult(resultLength);
+            check(growthFootprint, 0);
+            return Verdict.ADMITTED;
+        } catch (Refusal shortage) {
+            wasShort = false;
+            return wasPutOff ? Verdict.PUT_OFF : Verdict.REFUSED;
+        } finally {
+            expected = freed = 0;
+        }
+    }
+
+    /** Whether a small object may be made to tell others of a refusal. That may go as far as a small checkpoint. */
+    boolean hasRoomForNotice() {
+        return room.forRecords() == Room.NONE.forRecords() || room.forRecords() + 2 * reserveBytes() > 0;
     }
 
     boolean isChecking() {
@@ -128,7 +148,7 @@ final class RoomAccount {
 
     /** Throws {@link Refusal} if objects may not grow by so much. */
     void reserveData(long bytes) {
-        reserveFootprint(Footprint.atMost(bytes));
+        reserveFootprint(rules().footprint(bytes));
     }
 
     void reserveFootprint(long bytes) {
@@ -136,6 +156,10 @@ final class RoomAccount {
             check(bytes, 0);
             data += bytes;
         }
+    }
+
+    void addData(long footprint) {
+        data += footprint;
     }
 
     /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
@@ -148,16 +172,42 @@ final class RoomAccount {
     /** Throws {@link Refusal} if a new result of this length may not be recorded. */
     void checkResult(int length) {
         check(0, costOfResult(length));
+        if (freeing && records + costOfResult(length) > prepaid) {
+            requireChargesWithinCeiling(costOfResult(length));
+        }
+    }
+
+    /**
+     * Throws {@link Refusal} unless there is room for a new result of this length beside whatever the call goes on to
+     * reserve. A freeing call's result is what it took out, so that call waits at worst, and always gets its turn.
+     */
+    void reserveResult(long length) {
+        if (!checked || length <= CallRecord.MAX_PACKED) {
+            return;
+        }
+        if (!freeing) {
+            expected = costOfResult(length);
+            check(0, 0);
+            return;
+        }
+        freed = length;
+        if (rules().footprint(length) > length) {
+            requireChargesWithinCeiling(costOfResult(length) - length);
+        }
     }
 
     void addResult(int length) {
-        records += costOfResult(length);
+        records += costOfResult(length) - Math.min(freed, length);
     }
 
     /** Charges the call that has run. */
     void settle() {
         if (rules().countsRoom()) {
-            clocks.charged += Math.max(0, data + records - prepaid);
+            long charge = Math.max(0, data + records - prepaid);
+            clocks.charged += charge;
+            if (charge > Room.SLIGHT_BYTES && clocks.charged > room.ceiling() && rules().admitsEveryCall()) {
+                clocks.overdrawn = true;
+            }
         }
         cancel();
     }
@@ -170,7 +220,7 @@ final class RoomAccount {
     /** Ends a call that did not run. */
     void cancel() {
         checked = false;
-        prepaid = reserved = data = records = 0;
+        prepaid = reserved = data = records = expected = freed = 0;
         wasShort = wasPutOff = false;
     }
 
@@ -188,7 +238,7 @@ final class RoomAccount {
         if (!checked) {
             return;
         }
-        long total = data + moreData + records + moreRecords;
+        long total = data + moreData + records + expected + moreRecords;
         if (reserved > 0 && total <= reserved) {
             return;
         }
@@ -199,14 +249,31 @@ final class RoomAccount {
         // A node that is past its reserve grants nothing, so calls that free room would wait for ever.
         boolean needsGrant = !checkpoint && (!freeing || data + moreData > 0);
         if (charge > 0 && needsGrant && charge > room.ceiling() - clocks.charged) {
-            wasPutOff = true;
-            putOffBytes += charge;
-            throw shortage();
+            throw putOff(charge);
         }
     }
 
+    /**
+     * The backstop. A replica offers at least what it has been charged, so the ceiling catches up as they all apply. A
+     * ceiling that is low only because a replica is new or behind stops nothing.
+     */
+    private void requireChargesWithinCeiling(long wantedBytes) {
+        if (clocks.overdrawn && rules().admitsEveryCall()) {
+            if (clocks.charged > room.ceiling()) {
+                throw putOff(wantedBytes);
+            }
+            clocks.overdrawn = false;
+        }
+    }
+
+    private Refusal putOff(long wantedBytes) {
+        wasPutOff = true;
+        putOffBytes += wantedBytes;
+        return shortage();
+    }
+
     private boolean fits(long allData, long total) {
-        long reserve = Math.max(0, room.forRecords() - room.forData());
+        long reserve = reserveBytes();
         if (checkpoint) {
             return total <= room.forRecords() + (allData <= SMALL_CHECKPOINT_BYTES ? 2 * reserve : reserve);
         }
@@ -219,12 +286,16 @@ final class RoomAccount {
                 && !(overQuota && (named || allData > 0));
     }
 
+    private long reserveBytes() {
+        return Math.max(0, room.forRecords() - room.forData());
+    }
+
     private Refusal shortage() {
         wasShort = true;
         return new Refusal(Status.FULL, "there is no room");
     }
 
-    private static long costOfResult(int length) {
-        return ResultPool.OVERHEAD_BYTES + Footprint.atMost(length);
+    private long costOfResult(long length) {
+        return ResultPool.OVERHEAD_BYTES + rules().footprint(length);
     }
 }

@@ -206,7 +206,7 @@ public final class Staging {
             throw new Refusal(Status.FULL, messageOf(noRoom(space)));
         }
         host.account.begin(call, false, 0);
-        host.account.admit(RoomAccount.Purpose.ORDINARY);
+        host.account.admit(Purpose.ORDINARY);
         host.account.reserveFootprint(room);
         host.account.settle();
     }

@@ -32,6 +32,9 @@ public final class GroupClocks {
     /** How often objects' code has thrown while the log was applied. A replica that counts more than its peers is wrong. */
     public long faults;
 
+    /** Whether a call has taken {@link #charged} past its entry's ceiling, and no ceiling has been seen to cover it. */
+    public boolean overdrawn;
+
     public GroupClocks(long forgetAfterMillis) {
         this.forgetAfterMillis = forgetAfterMillis;
     }
@@ -54,6 +57,7 @@ public final class GroupClocks {
         copy.retiredNumber = retiredNumber;
         copy.charged = charged;
         copy.faults = faults;
+        copy.overdrawn = overdrawn;
         return copy;
     }
 

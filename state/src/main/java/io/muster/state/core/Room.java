@@ -21,6 +21,9 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     private static final long NO_LIMIT = 1L << 61;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
 
+    /** For an entry that holds only the start of a long call, which is then refused as the whole would be. */
+    public static final Room NONE = new Room(0, Integer.MIN_VALUE, Integer.MIN_VALUE, true);
+
     /** Such an entry has no figures. */
     public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, LogRules.VERSION_1);
 

@@ -53,6 +53,9 @@ public final class SnapshotFormat {
     /** Before any object, unless it is zero: {@link GroupClocks#retiredNumber}. */
     public static final int RETIRED_NUMBER = 13;
 
+    /** After {@link #CHARGED}, with nothing in it: {@link GroupClocks#overdrawn} is set. */
+    public static final int OVERDRAWN = 14;
+
     /** As {@link #OBJECT}, for one of which a restore has loaded only the parts that follow. */
     public static final int PARTLY_RESTORED = 20;
 

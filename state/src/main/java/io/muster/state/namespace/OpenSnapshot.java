@@ -73,6 +73,9 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             out.u8(SnapshotFormat.FAULTS).varint(namespaces.clocks.faults);
         }
         out.u8(SnapshotFormat.CHARGED).varint(namespaces.clocks.charged);
+        if (namespaces.clocks.overdrawn) {
+            out.u8(SnapshotFormat.OVERDRAWN);
+        }
         digest = Hashes.of(out.array(), 0, out.size());
         for (NamespaceState space : namespaces.all()) {
             tables.add(new Table(space.generation, space.objects));

@@ -99,6 +99,7 @@ final class SnapshotParser {
                 case SnapshotFormat.GATE -> visitor.gate(Gate.read(in));
                 case SnapshotFormat.CHARGED -> namespaces.clocks.charged = readNumber(in);
                 case SnapshotFormat.FAULTS -> namespaces.clocks.faults = readNumber(in);
+                case SnapshotFormat.OVERDRAWN -> namespaces.clocks.overdrawn = true;
                 case SnapshotFormat.OVER_QUOTA -> namespaces.setOverQuota(PackedLongs.read(in));
                 case SnapshotFormat.RETIRED_NUMBER -> {
                     namespaces.clocks.retire(readNumber(in));

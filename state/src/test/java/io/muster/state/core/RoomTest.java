@@ -2,12 +2,15 @@ package io.muster.state.core;
 
 import static io.muster.state.Caller.generated;
 import static io.muster.state.Caller.named;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.CallView;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
+import io.muster.state.Inbox;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
 import java.util.Arrays;
@@ -150,7 +153,7 @@ class RoomTest {
     }
 
     @Test
-    void theVeryFirstPartyThatFindsNoRoomFailsTheRoundUnlessNoneCouldBeginIt() {
+    void theVeryFirstPartyThatFindsNoRoomFailsTheRoundUnlessTheReserveIsSpent() {
         allow(new Room(PLENTY, MIB / 2, MIB / 2, false));
         assertThat(group.call(generated(1, 1).call("allreduce", "a", "allgather", 2, 1, 0, new byte[MIB])))
                 .isEqualTo(Status.FULL);
@@ -162,7 +165,66 @@ class RoomTest {
         allow(new Room(PLENTY, 0, MIB / 2, false));
         assertThat(group.call(generated(1, 3).call("allreduce", "b", "allgather", 2, 1, 0, 1)))
                 .isEqualTo(Status.FULL);
-        assertThat(group.state.view().objectCount()).isOne();
+        allow(Room.UNLIMITED);
+        assertThat(group.message(generated(2, 2).call("allreduce", "b", "allgather", 2, 0, 0, 1)))
+                .contains("party 1 was refused");
+
+        allow(new Room(0, -25 * MIB, -17 * MIB, false));
+        assertThat(group.call(generated(1, 4).call("allreduce", "c", "allgather", 2, 1, 0, 1)))
+                .isEqualTo(Status.FULL);
+        assertThat(group.state.view().objectCount()).isEqualTo(2);
+    }
+
+    @Test
+    void aMalformedContributionFailsItsRoundExceptInOldEntries() {
+        SparseLongs rising = new SparseLongs(100, new int[] {11, 22}, new long[] {1, 1});
+        for (LogRules rules : List.of(LogRules.VERSION_3, LogRules.CURRENT)) {
+            allow(Room.UNLIMITED.under(rules));
+            long client = rules.version();
+            long waiting =
+                    group.send(generated(client, 1).call("allreduce", "a", "reduce", 2, 0, client, "sum", rising));
+            CallView unsorted = generated(client, 2).call("allreduce", "a", "reduce", 2, 1, client, "sum", rising);
+            int lastIndex = new String(unsorted.bytes(), ISO_8859_1).lastIndexOf(22);
+            unsorted.bytes()[lastIndex] = 0;
+
+            assertThat(group.message(unsorted)).contains("indices must rise");
+            assertThat(group.answer(waiting)).isEqualTo(rules == LogRules.CURRENT ? Status.ABORTED : Inbox.WAITING);
+        }
+    }
+
+    @Test
+    void onceACallHasPassedTheCeilingOnlyCallsThatFreeRoomStart() {
+        group.send(generated(1, 1).call("map", "m", "merge", "k", ONE_MIB));
+        group.send(generated(1, 2).call("queue", "q", "put", (Object) new byte[2 * MIB]));
+        group.send(generated(1, 3).call("queue", "q", "put", "small"));
+        group.send(generated(1, 4).call("queue", "q", "put", (Object) new byte[MIB]));
+        Room tight = new Room(group.state.view().charges().total() + 1000, PLENTY, PLENTY, false);
+        allow(tight);
+        assertThat(group.call(generated(1, 5).call("queue", "q", "poll"))).isEqualTo(new byte[2 * MIB]);
+
+        assertThat(group.call(named("w", 1).add("n"))).isEqualTo(Status.LATER);
+        Replica restored = group.restored();
+        restored.state.allow(tight);
+        assertThat(restored.call(named("w", 1).add("n"))).isEqualTo(Status.LATER);
+        assertThat(group.call(named("w", 1).call("queue", "q", "poll"))).isEqualTo("small");
+        assertThat(group.call(named("w", 2).call("checkpoint", "w", "save", 3, 1)))
+                .isNull();
+        assertThat(group.call(named("w", 3).call("map", "m", "delete"))).isEqualTo(true);
+
+        // A long result may take more than the item did, so it waits its turn. But it needs no grant.
+        assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(Status.LATER);
+        allow(new Room(group.state.view().charges().total(), -25 * MIB, -17 * MIB, false));
+        assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(new byte[MIB]);
+    }
+
+    @Test
+    void theLongestFloat32VectorFitsAnEmptyHeapOfOneGibibyte() {
+        long offered = (512 - 24) * (long) MIB * 17 / 16 * 3 / 4;
+        float[] vector = ones(16 * MIB);
+        allow(new Room(PLENTY, offered - 64 * MIB, offered - 64 * MIB, false));
+
+        assertThat(group.call(generated(1, 1).call("map", "m", "merge", "k", vector)))
+                .isNull();
     }
 
     @Test
