@@ -81,7 +81,7 @@ public final class Fences {
         if (space.clients.find(CallHeader.POSITIONAL, name) == null) {
             account.begin(call, space.overQuota, Client.bytesOfRecord(call, true) + name.length);
             try {
-                account.admit(RoomAccount.Purpose.CHECKPOINT);
+                account.admit(Purpose.CHECKPOINT);
             } catch (Refusal _) {
                 account.cancel();
                 throw new Refusal(Status.NO_ROOM, "there is no room even for a checkpoint");
