@@ -86,7 +86,7 @@ def test_interrupts_at_any_moment_double_nothing(client):
 
 def test_an_interrupt_as_a_call_ends_leaves_the_client_usable(client):
     def interrupt_on_leaving(frame, event, _):
-        if event == "call" and frame.f_code.co_name == "_leave":
+        if event == "call" and frame.f_code.co_name == "_find_leader":
             raise KeyboardInterrupt
 
     client.ready()

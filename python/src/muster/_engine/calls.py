@@ -4,13 +4,15 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
+from collections.abc import Sequence
 
+from .._errors import Status
 from .._typing import Any, Literal
 from .._wire import frames
 from .._wire.primitives import varint
 from .effect import takes
 from .progress import ChainProgress
-from .request import Identity, Request
+from .request import WAITS, Identity, Request
 from .timing import NEVER
 
 #: A "held" call is not sent until another has been answered.
@@ -69,8 +71,18 @@ class Call:
     #: Whether a later request than the one that began it has taken it over.
     resumed = False
     restarted = False
-    #: While it is being confirmed: whether an earlier copy from this client may have got the result.
-    result_may_be_own = False
+    #: Whether an earlier copy from this client may have taken the lease that it was asked to confirm.
+    has_unconfirmed_lease = False
+    #: Whether its result leaves open what it took.
+    result_is_unknown = False
+    #: Whether a caller has been told that, so that it is kept only for closing to report.
+    is_spent = False
+    #: Whether this client has deleted its object since its caller gave up.
+    outlived_delete = False
+    #: In a delete: the given-up waits on its object that had their results when it began.
+    answered_before: Sequence[Call] = ()
+    #: The call that gives back what it took.
+    undo: Call | None = None
     #: Whether its copies now take it back.
     withdrawing = False
     #: Whether it may have taken effect whatever its status says.
@@ -82,6 +94,8 @@ class Call:
     #: The call that asks whether this one's result still holds; and in that call, this one and the result.
     question: Call | None = None
     confirms: tuple[Call, frames.Result] | None = None
+    #: In a question: the place of the named call that it is about.
+    asked_for: object = None
 
     def __init__(self, identity: Identity, request: Request[Any]) -> None:
         self.identity = identity
@@ -107,6 +121,23 @@ class Call:
     def may_take(self) -> bool:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
         return self.may_have_happened() and any(map(takes, self._remaining()))
+
+    def has_taken(self) -> bool:
+        if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
+            return True
+        served = self.result is not None and self.result.status in (Status.OK, Status.CONFIRM)
+        return self.has_unconfirmed_lease or (served and takes(self.current().operation))
+
+    def may_hold(self) -> bool:
+        """Whether it has, may have or may get something that other clients then lack."""
+        return self.has_taken() or ((self.result is None or self.result_is_unknown) and self.may_take())
+
+    def can_be_resumed(self) -> bool:
+        return self.identity == "generated" and self.kind in WAITS and self.asked_for is None and not self.is_spent
+
+    def place(self) -> object:
+        """Equal for all copies of one named call and for their questions, and None for any other call."""
+        return (self.positions or self.step or self.sequence) if self.is_named() else self.asked_for
 
     def needs_attempt(self) -> bool:
         """Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to."""
@@ -136,8 +167,12 @@ class Call:
     def describe(self) -> str:
         return ("a chain at " if self.links else "") + frames.describe(self.current().operation)
 
-    def forget_identity(self) -> None:
-        self.id, self.retry, self.resumed, self.restarted = None, False, False, True
+    def detach(self) -> None:
+        """Takes it out of an engine that was interrupted, perhaps while numbering it or making it afresh."""
+        self.retry = self.may_have_happened()
+        self.stage = "over"
+        if self.identity == "generated" and not (self.retry and self.id):
+            self.id, self.retry, self.withdrawing = None, False, False
 
     def frame(self, namespace: int, client_name: bytes, now: float) -> tuple[bytes, bytes]:
         """In two parts, so that a large operation is not copied."""
@@ -192,6 +227,12 @@ class Calls:
         self.due = NEVER
         self._last_request_id = 0
 
+    def clear(self) -> None:
+        self.by_request_id.clear()
+        self.queued.clear()
+        self.queued_bulk.clear()
+        self.due = -NEVER
+
     def add(self, call: Call) -> None:
         """A repeated call gets a new request id, so that a reply to its earlier life is not taken for this one's."""
         self._last_request_id = call.request_id = self._last_request_id + 1
@@ -214,6 +255,17 @@ class Calls:
         del self.by_request_id[call.request_id]
         if call.id is not None:
             call.id.release(call.sequence)
+
+    def restart(self, call: Call) -> None:
+        """Makes it a new call. It lets go of its number before the floor can pass that."""
+        self.hold(call)
+        old_id, call.id = call.id, None
+        call.result = None
+        call.retry = call.resumed = call.withdrawing = call.outlived_delete = False
+        self.remove(call)
+        if old_id is not None:
+            old_id.release(call.sequence)
+        self.add(call)
 
     def withdraw(self, call: Call) -> None:
         """From now on its copies take it back. A new request id keeps the replies to earlier copies out of it."""

@@ -8,6 +8,7 @@ from .._errors import Status
 from .._typing import TYPE_CHECKING, Protocol
 from .._wire import frames
 from .._wire.primitives import MAX_FRAME_BYTES, MalformedError, Reader, varint
+from .timing import NEVER
 
 if TYPE_CHECKING:
     from .calls import GeneratedId
@@ -55,6 +56,7 @@ class Channel:
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0
+        self._is_doubted = False
         self.has_room_for_bulk = False
         self._room_asked = False
         self.output: deque[bytes] = deque()
@@ -67,6 +69,11 @@ class Channel:
         self._output_bytes = 0
         self.keeper = keeper
         self._sender = sender
+
+    def doubt(self) -> None:
+        """After a pause, replies may have waited for any length of time. Only a pong then says what time it is."""
+        self._is_doubted = True
+        self.cluster_time_at = -NEVER
 
     def is_congested(self) -> bool:
         return self._output_bytes > _CONGESTED_BYTES
@@ -136,13 +143,13 @@ class Channel:
                 raise MalformedError(f"a frame of type {frame_type} is out of place")
             if frame_type == frames.REPLY:
                 request_id = reader.varint()
-                self.cluster_time, self.cluster_time_at = reader.varint(), now
+                self.cluster_time, self.cluster_time_at = reader.varint(), -NEVER if self._is_doubted else now
                 sender.replied(request_id, frames.read_result(reader, sender.settings.numpy()), now, len(frame))
             elif frame_type == frames.PART:
                 request_id, place = reader.varint(), reader.varint()
                 sender.part_replied(request_id, place, frames.read_result(reader, sender.settings.numpy()), now)
             elif frame_type == frames.PONG:
-                self.cluster_time, self.cluster_time_at = reader.varint(), now
+                self.cluster_time, self.cluster_time_at, self._is_doubted = reader.varint(), now, False
                 if reader.byte():
                     sender.held_in_line(now)
             elif frame_type == frames.ROOM:

@@ -32,7 +32,7 @@ def is_needed(call: Call, result: Result) -> bool:
         return call.identity == "program order" and call.current().effect in ON_LEASE
     if result.status or not call.resumed:
         return result.status is Status.CONFIRM
-    return call.effect == "acquire" or (call.effect == "arrival" and call.retry)
+    return call.effect == "acquire" or (call.effect == "arrival" and (call.retry or call.outlived_delete))
 
 
 def question(call: Call, old: Result) -> Call:
@@ -70,6 +70,8 @@ def verdict(call: Call, old: Result, answer: Result) -> Result | None:
         return old if answer.value else None
     if answer.incarnation == old.incarnation and answer.value["round"] > old.value:
         return old
+    if call.outlived_delete:
+        return None
     call.in_doubt = True
     return Result(Status.DELETED, "the wait that was given up was released, and its barrier has been deleted since")
 

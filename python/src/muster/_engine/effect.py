@@ -53,6 +53,8 @@ def effect_of(type_name: str, method: str, arguments: tuple[object, ...], reads:
 
 def takes(operation: bytes) -> bool:
     """Whether it may wait for something that it would then take from other clients."""
+    if not operation:
+        return False
     reader = Reader(operation)
     type_name, _, method = (bytes(reader.raw(reader.varint())) for _ in range(3))
     return (type_name, method) in ((b"queue", b"take"), (b"semaphore", b"acquire"), (b"semaphore", b"reacquire"))

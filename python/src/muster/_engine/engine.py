@@ -22,6 +22,8 @@ STAMP_LIFE = 5.0
 _NO_TIME = 1 << 62
 #: A turn that is later than this means that the process was paused, or busy with other things.
 _LATE = 0.05
+#: How often closing looks whether a caller has taken what it was given.
+_CALLER_POLL = 0.001
 _CLOSED = Result(Status.NOT_SENT, "the client is closed")
 
 NAMESPACES = ("$namespaces", "all")
@@ -41,6 +43,8 @@ class Engine:
         self.refusal: Result | None = None
         #: What closing could not withdraw or give back, until somebody has been told.
         self.left_over: MusterError | None = None
+        #: While it closes: the requests whose callers could still give up.
+        self.callers: list[Request[Any]] = []
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
@@ -62,16 +66,31 @@ class Engine:
         if self.refusal is not None or self._closing.has_begun:
             self._submit_after_end(request)
             return
-        if self._namespace is None and self._namespace_lookup is None:
-            find = frames.operation(frames.target(*NAMESPACES), "resolve", (self.settings.namespace_name,))
-            self._namespace_lookup = Call("none", Request("unrecorded", Options(), find, system=True))
-            self.calls.add(self._namespace_lookup)
+        self._look_up_namespace()
         self.tracker.begin(request, now)
+
+    def start_over(self, requests: list[Request[Any]]) -> None:
+        """An exception has cut a turn short, and the driver has dropped its links. Takes the callers' requests."""
+        self.home.start_over()
+        self.calls.clear()
+        self._receipts.owed.clear()
+        self._namespace_lookup = None
+        self._closers = [request for request in requests if request.kind == "closed" and not request.done]
+        self.tracker.start_over([request for request in requests if request not in self._closers])
+        if self.refusal is not None:
+            self.refuse_all(self.refusal.status, self.refusal.value)
+        elif self._closing.has_begun:
+            self.tracker.close()
+        elif self.calls.by_request_id:
+            self._look_up_namespace()
+
+    def has_loose_ends(self) -> bool:
+        return self.is_closing() or self.left_over is not None or self._may_hold_something()
 
     def doubt_connection(self) -> None:
         """No new call takes the connection's id until the node has been heard from again."""
         if self.home.current is not None:
-            self.home.current.cluster_time_at = -NEVER
+            self.home.current.doubt()
 
     def held_in_line(self, now: float) -> None:
         """The node is overloaded but getting through its calls, so only a deadline that the user chose ends ours."""
@@ -80,16 +99,38 @@ class Engine:
 
     def begin_closing(self, now: float) -> None:
         """It goes on while calls are being withdrawn. A request of the kind "closed" waits for that."""
-        if self.refusal is None and not self._closing.has_begun:
-            self.tracker.close(now)
+        if self.refusal is None:
+            if self._closing.has_begun:
+                return
+        elif self.left_over is not None or not self._may_hold_something():
+            return
+        self._closing.begin(now)
+        self.refusal = None  # A caller may give up what it was given even after its client has ended.
+        self.tracker.close()
 
     def is_closing(self) -> bool:
         return self.refusal is None and self._closing.has_begun
 
-    def _finish_closing(self) -> None:
-        self.left_over = self._closing.failure(self.home.describe())
+    def _may_hold_something(self) -> bool:
+        return any(map(Call.may_hold, self.tracker.ledger.calls()))
+
+    def _advance_closing(self, now: float) -> float:
+        """Returns when it next needs a turn."""
+        self._closing.give_back()
+        limit = self._closing.limit()
+        if now < limit and self.calls.by_request_id:
+            return limit
+        if now < limit and any(isinstance(asked.call, Call) and asked.call.has_taken() for asked in self.callers):
+            return now + _CALLER_POLL
         self.fail_all("the client was closed")
         self.refuse_all(_CLOSED.status, _CLOSED.value)
+        return NEVER
+
+    def _look_up_namespace(self) -> None:
+        if self._namespace is None and self._namespace_lookup is None:
+            find = frames.operation(frames.target(*NAMESPACES), "resolve", (self.settings.namespace_name,))
+            self._namespace_lookup = Call("none", Request("unrecorded", Options(), find, system=True))
+            self.calls.add(self._namespace_lookup)
 
     def fail_all(self, why: str) -> None:
         for request in self.tracker.unfinished():
@@ -97,7 +138,11 @@ class Engine:
 
     def refuse_all(self, status: Status, message: str) -> None:
         """Ends the client. None of its unfinished requests may have been sent."""
+        if self.is_closing():
+            self.left_over = self.left_over or self._closing.failure(self.home.describe())
+            self.tracker.ledger.clear()
         self.refusal = Result(status, message)
+        self.callers = []
         self.due = NEVER
         self.held_back = False
         in_doubt = self.tracker.left_in_doubt
@@ -137,9 +182,7 @@ class Engine:
         home, calls = self.home, self.calls
         if self._receipts.owed and home.current is not None:
             self._receipts.send(home.current.cluster_time, self._closing.has_begun, now)
-        close_by = self._closing.limit() if self._closing.has_begun else NEVER
-        if close_by != NEVER and self.refusal is None and (now >= close_by or not calls.by_request_id):
-            self._finish_closing()
+        close_by = self._advance_closing(now) if self._closing.has_begun and self.refusal is None else NEVER
         if self.refusal is not None:
             return
         if now >= self.due:
@@ -182,11 +225,12 @@ class Engine:
     def _send_queued(self, channel: Channel, current_id: GeneratedId, now: float) -> None:
         program, queued, bulk = self.tracker.program, self.calls.queued, self.calls.queued_bulk
         while queued or (bulk and channel.has_room_for_bulk):
-            call = next(iter(queued or bulk))
+            lookup = self._namespace_lookup  # If it was turned back, it is behind the calls that wait for it.
+            call = lookup if lookup is not None and lookup in queued else next(iter(queued or bulk))
             if channel.is_congested():
                 self.held_back = True
                 return
-            if self._namespace is None and call is not self._namespace_lookup:
+            if self._namespace is None and call is not lookup:
                 return
             if self._answer_locally(call):
                 continue

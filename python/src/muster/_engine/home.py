@@ -141,6 +141,17 @@ class Home:
             self._sender.fail_all(why)
             self._sender.refuse_all(Status.NO_NAMESPACE, why)
 
+    def start_over(self) -> None:
+        """Forgets its channels, whose sockets the driver has closed, and keeps what it knows of the cluster."""
+        if self.check.asked:
+            self.cluster_id = self._sender.settings.cluster_id
+        self.check.asked.clear()
+        self._attempts.clear()
+        self.changed.clear()
+        self.current = None
+        self.silence.reset()
+        self._next_attempt_at = -NEVER
+
     def close(self) -> None:
         self.check.close()
         self._leave()

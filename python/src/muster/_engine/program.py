@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .._errors import DidNotHappenError, Status
+from .._errors import DidNotHappenError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from .._wire.frames import Result
@@ -47,6 +47,13 @@ class ProgramOrder:
         self._calls_made = 0
         self._under_way = 0
         self._resuming = False
+        self._is_lost = False
+
+    def lose_place(self) -> None:
+        """An exception may have cut the numbering of a call short. Only `resume` can find the place again."""
+        self._is_lost = self.name is not None
+        self._under_way, self._resuming = 0, False
+        self._unsettled.clear()
 
     def begin_tasks(self) -> TaskScope:
         """Returns a token for the loop that this thread or coroutine now enters."""
@@ -105,12 +112,20 @@ class ProgramOrder:
             )
         if self._resuming:
             raise RuntimeError("a named client cannot make calls until resume has returned")
+        if self._is_lost:
+            raise OutcomeUnknownError(
+                Status.NOT_SENT,
+                f"an interrupt made client {self.name} lose its place, and an earlier copy of this call may have got "
+                "through: resume, or start the worker again",
+            )
         call = self._repeated(request) if self._unsettled else self._fresh(request)
         self._under_way += 1
         return call
 
     def is_blocked(self, request: Request[Any]) -> bool:
         """Whether the request would be refused because another call must be repeated first."""
+        if self._is_lost:
+            return True
         return bool(self._unsettled) and not any(call.is_repeated_by(request) for call in self._unsettled.values())
 
     def checkpoint(self, request: Request[Any]) -> Call:
@@ -147,6 +162,7 @@ class ProgramOrder:
                 self._positions.sequence = self._first_change
             self._prerequisites = Prerequisites()
             self._unsettled.clear()
+            self._is_lost = False
 
     def ended(self, call: Call, settled: bool) -> None:
         self._under_way -= 1

@@ -6,13 +6,13 @@ import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 from time import monotonic
 
-from .._engine.request import WAITS, Options, Request
+from .._engine.request import Options, Request
 from .._engine.timing import NEVER
-from .._errors import OutcomeUnknownError, Status
-from .._typing import TYPE_CHECKING, Any, Callable
-from .driver import Driver, Watched
+from .._typing import TYPE_CHECKING, Any
+from .driver import Driver
 from .link import Link
-from .polling import POLLIN
+from .polling import POLLIN, Watched
+from .turns import REENTERED, Visit, wake
 
 if TYPE_CHECKING:
     import ssl
@@ -20,59 +20,46 @@ if TYPE_CHECKING:
     from .._engine.engine import Engine
 
 _CATCH_UP_AFTER = 0.005
-_LONGEST_SLEEP = 3600.0
-_REENTERED = "a signal handler cannot use a client that its thread is already using"
+#: The thread that should have woken a sleeper may have been interrupted.
+_LONGEST_SLEEP = 1.0
+
+
+class _Waiter(Visit):
+    """A thread that waits for a request. Its last turn has told it to poll, if it leads, or else to sleep."""
+
+    request: Request[Any]
+    outcome: Any = None
+    watched: Watched | None = None
+    due = NEVER
+    #: It sleeps by acquiring this.
+    sleep: threading.Lock | None = None
 
 
 class BlockingDriver(Driver):
     """One waiting thread, the leader, polls the sockets for all. The others sleep until they are answered or lead.
 
-    The engine is used only in turns, under a lock that nobody holds while waiting.
+    A turn neither waits nor lets another green thread run.
     """
 
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         super().__init__(engine, tls)
-        self._lock = threading.RLock()
-        self._in_turn = False
-        self._threads: set[int] = set()
-        self._leader: Request[Any] | None = None
-        #: Each follower sleeps by acquiring its lock.
+        self._by_thread: dict[int, _Waiter] = {}
+        self._leader: _Waiter | None = None
         self._followers: dict[Request[Any], threading.Lock] = {}
         #: None if it must be made anew.
         self._watched: Watched | None = None
         self._leader_sleeps_until = -NEVER
-        self._last_turn_at = 0.0
         self._alarm: tuple[socket.socket, socket.socket] | None = None
 
     def run(self, request: Request[Any]) -> Any:
-        thread = threading.get_ident()
-        if thread in self._threads:
-            raise RuntimeError(_REENTERED)
-        try:
-            self._threads.add(thread)
-            self._turn(self._submit, request)
-            while not request.done:
-                self._wait(request)
-            # Not in a finally block, where an interrupt would leave the others following a thread that has gone.
-            self._leave(request)
-            self._threads.discard(thread)
-            return request.outcome()  # An interrupt that lands in there must also leave the call to be repeated.
-        except BaseException as error:
-            if error is request.error:
-                raise
-            try:
-                self._turn(self._give_up, request)
-            finally:
-                self._leave(request)
-                self._threads.discard(thread)
-            raise
+        if self._interrupted_waiter() is not None:
+            raise RuntimeError(REENTERED)
+        return self._run(request)
 
     def close(self) -> None:
         self._turn(self._begin_closing)
-        # In a signal handler, the call that it interrupted carries the closing on.
-        if self.engine.is_closing() and threading.get_ident() not in self._threads:
-            self.run(Request("closed", Options()))
-        self._leave(None)
+        if self.engine.is_closing():
+            self._run(Request("closed", Options()))
         self._raise_left_over()
 
     def watch(self, link: Link) -> None:
@@ -81,116 +68,132 @@ class BlockingDriver(Driver):
     def unwatch(self, link: Link) -> None:
         self._watched = None
 
-    def _submit(self, request: Request[Any]) -> None:
-        now = monotonic()
-        if self._leader is None:
-            self._leader = request
-            if now - self._last_turn_at > _CATCH_UP_AFTER:
-                self._catch_up()
-        else:
-            sleep = self._followers[request] = threading.Lock()
-            sleep.acquire()
-        self._begin(request, now)
+    def _interrupted_waiter(self) -> _Waiter | None:
+        """The one that this thread will go back to, if it is in a signal handler or a finalizer."""
+        waiter = self._by_thread.get(threading.get_ident())
+        return None if waiter is None or waiter.is_over() else waiter
 
     def _begin_closing(self) -> None:
-        if self._leader is None:
-            self._catch_up()  # An item may have lain in the socket for longer than the cluster remembers it.
-        self.engine.begin_closing(monotonic())
+        waiter = self._interrupted_waiter()
+        if waiter is not None and not waiter.request.done:  # The handler may never return to it.
+            self.engine.tracker.fail(waiter.request, "the client was closed")
+        super()._begin_closing()
+
+    def _run(self, request: Request[Any]) -> Any:
+        waiter = _Waiter(self._see_through)
+        waiter.request = request
+        try:
+            waiter.make()
+            return waiter.outcome
+        except BaseException as error:
+            if error is not request.error:
+                self._callers[request] = waiter
+                self._turn(self._give_up_for_the_departed)
+            raise
+
+    def _see_through(self, waiter: _Waiter) -> None:
+        request = waiter.request
+        self._turns.take(self._step, waiter, self._submit, (waiter,))
+        while not request.done or waiter is self._leader:
+            if (watched := waiter.watched) is not None:
+                events = watched.poll.poll(min(max(0.0, waiter.due - monotonic()), _LONGEST_SLEEP) * 1000)
+                self._turns.take(self._step, waiter, self._serve, (watched, events))
+            elif not self._follow(waiter):
+                self._turns.take(self._step, waiter, None, ())
+        if self._by_thread.get(waiter.thread) is waiter:
+            del self._by_thread[waiter.thread]
+        waiter.outcome = self._hand_over(request)
+
+    def _follow(self, waiter: _Waiter) -> bool:
+        """Sleeps, and says whether the request is done."""
+        assert waiter.sleep is not None
+        while not waiter.sleep.acquire(timeout=_LONGEST_SLEEP) and not waiter.request.done:
+            leader = self._leader
+            if leader is None or leader.is_over() or leader.thread == waiter.thread:
+                break
+        return waiter.request.done
+
+    def _step(self, waiter: _Waiter, action: Any, arguments: tuple[object, ...]) -> None:
+        """A waiter's turn, which ends by deciding how it waits for the next."""
+        leader = self._leader
+        if leader is None or (leader is not waiter and (leader.thread == waiter.thread or leader.is_over())):
+            if leader is not None:
+                self._watched = None  # One poll object cannot be in two polls.
+            self._leader = waiter
+            self._followers.pop(waiter.request, None)
+        if waiter is self._leader:
+            self._leader_sleeps_until = -NEVER
+        self._act(action, arguments)
+        waiter.watched = None
+        if waiter.request.done:
+            if waiter is self._leader:
+                self._leader = None
+                self._find_leader()
+        elif waiter is self._leader:
+            waiter.watched = self._watched or self._watch_all()
+            waiter.due = self._leader_sleeps_until = self.due()
+        else:
+            waiter.sleep = self._followers[waiter.request] = threading.Lock()
+            waiter.sleep.acquire()
+
+    def _submit(self, waiter: _Waiter) -> None:
+        now = monotonic()
+        if waiter is self._leader and now - self._last_turn_at > _CATCH_UP_AFTER:
+            self._catch_up()
+        if waiter.thread in self._by_thread:
+            self._give_up_for_the_departed()
+        self._by_thread.setdefault(waiter.thread, waiter)
+        self._begin(waiter.request, waiter, now)
+
+    def _give_up_for_the_departed(self) -> None:
+        for thread, waiter in self._by_thread.copy().items():
+            if waiter.is_over() and self._by_thread.get(thread) is waiter:
+                del self._by_thread[thread]
+        super()._give_up_for_the_departed()
 
     def _give_up(self, request: Request[Any]) -> None:
-        if self.engine.refusal is None:
-            self.engine.tracker.give_up(request)
-
-    def _wait(self, request: Request[Any]) -> None:
-        with self._lock:
-            if request.done:
-                return
-            sleep = self._followers.get(request)
-            if sleep is None:
-                watched = self._watched or self._watch_all()
-                due = self._leader_sleeps_until = self.due()
-        if sleep is not None:
-            sleep.acquire()
-        else:
-            events = watched.poll.poll(min(max(0.0, due - monotonic()), _LONGEST_SLEEP) * 1000)
-            self._turn(self._serve, watched, events)
+        self._followers.pop(request, None)
+        super()._give_up(request)
 
     def _watch_all(self) -> Watched:
         if self._alarm is None:
-            self._alarm = socket.socketpair()
+            alarm = socket.socketpair()
+            for end in alarm:
+                end.setblocking(False)
+            self._alarm = alarm
         watched = Watched(self._links)
         watched.poll.register(self._alarm[0], POLLIN)
         self._watched = watched
         return watched
 
     def _serve(self, watched: Watched, events: list[tuple[int, int]]) -> None:
-        self._leader_sleeps_until = -NEVER
-        assert self._alarm is not None
-        if (self._alarm[0].fileno(), POLLIN) in events:
-            self._alarm[0].recv(4096)
-        if watched is self._watched:  # Otherwise a descriptor may mean another socket by now, so poll again.
+        if watched is self._watched and self._alarm is not None:  # Otherwise a descriptor may mean another socket.
+            if (self._alarm[0].fileno(), POLLIN) in events:
+                self._alarm[0].recv(4096)
             watched.serve(events)
 
-    def _turn(self, action: Callable[..., None], *arguments: object) -> None:
-        with self._lock:
-            if self._in_turn:
-                raise RuntimeError(_REENTERED)
-            try:
-                self._in_turn = True
-                action(*arguments)
-                self._advance()
-                self._wake()
-            except BaseException:
-                self._start_over()
-                raise
-            finally:
-                self._in_turn = False
-
-    def _wake(self) -> None:
-        self._last_turn_at = monotonic()
-        finished = self.engine.tracker.finished
+    def _wake(self, finished: list[Request[Any]]) -> None:
         if self._followers:
             for request in finished:
                 if request in self._followers:
-                    self._followers.pop(request).release()
-        finished.clear()
-        if self._leader_sleeps_until != -NEVER and self._leader is not None and self._alarm is not None:
+                    wake(self._followers[request])
+                    del self._followers[request]
+        leader = self._leader
+        if leader is None or leader.is_over():
+            self._leader = None
+            self._find_leader()
+        elif self._leader_sleeps_until != -NEVER and self._alarm is not None:
             stale = self._watched is None or self.due() < self._leader_sleeps_until
-            if stale or self._leader.done:
+            if stale or leader.request.done:
                 self._leader_sleeps_until = -NEVER
                 self._alarm[1].send(b"!")
 
-    def _leave(self, request: Request[Any] | None) -> None:
-        """May be repeated after an interrupt: a follower that is woken too early sleeps again."""
-        with self._lock:
-            if self._leader is request:
-                successor = next(iter(self._followers), None)
-                if successor is not None and self._followers[successor].locked():
-                    self._followers[successor].release()
-                self._leader = successor
-                self._leader_sleeps_until = -NEVER
-                if successor is not None:
-                    del self._followers[successor]
-                elif self.engine.refusal is not None and self._alarm is not None:
-                    for end in self._alarm:
-                        end.close()
-                    self._alarm = None
-            elif request is not None:
-                self._followers.pop(request, None)
-
-    def _start_over(self) -> None:
-        """An exception such as KeyboardInterrupt cut a turn short, so the engine and streams cannot be trusted."""
-        requests = [*self._followers, *filter(None, [self._leader])]
-        old, self.engine = self.engine, self.engine.successor()
-        self._races.clear()
-        while self._links:
-            self._links.popitem()[1].close()
-        if old.settings.client_name or old.tracker.abandoned or any(request.kind in WAITS for request in requests):
-            self.engine.tracker.left_in_doubt = True
-            self.engine.refuse_all(Status.NOT_SENT, "an interrupt made the client lose its place: make a new one")
-        for request in requests:
-            request.call = None
-            if not request.done:
-                request.finish(None, OutcomeUnknownError(Status.NO_ANSWER, "the client was interrupted"))
-        self.engine.tracker.finished += requests
-        self._wake()
+    def _find_leader(self) -> None:
+        """The follower that is woken leads unless another thread has a turn first."""
+        self._leader_sleeps_until = -NEVER
+        if self._followers:
+            wake(next(iter(self._followers.values())))
+        elif self.engine.refusal is not None and self._alarm is not None:
+            alarm, self._alarm, self._watched = self._alarm, None, None
+            for end in alarm:
+                end.close()

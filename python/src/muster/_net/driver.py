@@ -10,10 +10,10 @@ from weakref import WeakSet
 
 from .._engine.engine import STAMP_LIFE
 from .._errors import MusterError
-from .._typing import TYPE_CHECKING, Any
+from .._typing import TYPE_CHECKING, Any, Callable, Protocol
 from . import names
 from .link import Link
-from .polling import POLLIN, POLLOUT, new_poll
+from .turns import Turns
 
 if TYPE_CHECKING:
     import ssl
@@ -23,18 +23,36 @@ if TYPE_CHECKING:
     from .._engine.request import Request
     from .race import Race
 
+#: Each request looks at this many callers on average, to find those that have gone without a word.
+_CALLERS_CHECKED = 16
+
+
+class Caller(Protocol):
+    """The thread or coroutine that waits for a request."""
+
+    def is_over(self) -> bool: ...
+
 
 class Driver(ABC):
-    """Belongs to the process that made it."""
+    """Belongs to the process that made it. The engine and the links are used only in turns.
+
+    An exception can cut a turn short anywhere. The next turn then drops every link before it does anything else, since
+    bytes may have been sent or received without being counted.
+    """
 
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         self.engine = engine
         self.tls = tls
         self.pid = os.getpid()
+        self._turns = Turns(self._start_over)
+        #: Each request, until it has been given up or its caller has taken the outcome. Only the latter needs no turn.
+        self._callers: dict[Request[Any], Caller] = {}
+        self._callers_to_check = 0
         self._links: dict[Channel, Link] = {}
         #: For channels to names, until each has its link.
         self._races: dict[Channel, Race] = {}
-        self._last_request_by_wall_clock = time()
+        self._last_turn_at = monotonic()
+        self._last_turn_by_wall_clock = time()
         _drivers.add(self)
 
     @abstractmethod
@@ -52,6 +70,10 @@ class Driver(ABC):
     def unwatch(self, link: Link) -> None:
         """The link is about to give up its socket."""
 
+    @abstractmethod
+    def _wake(self, finished: list[Request[Any]]) -> None:
+        """Ends a turn. A request may be named more than once, and its caller may have gone."""
+
     def due(self) -> float:
         """When the next turn is needed, if nothing happens before."""
         return min(self.engine.due, *(race.due for race in self._races.values())) if self._races else self.engine.due
@@ -62,33 +84,107 @@ class Driver(ABC):
 
     def close_link(self, channel: Channel) -> None:
         if channel in self._links:
-            self._links.pop(channel).close()
+            self._links[channel].close()
+            del self._links[channel]
 
     def finish_race(self, channel: Channel, winner: Channel) -> None:
-        link = self._links[channel] = self._links.pop(winner)
+        link = self._links[channel] = self._links[winner]
+        del self._links[winner]
         link.channel = channel
         self._races.pop(channel).close()
+
+    def has_loose_ends(self) -> bool:
+        """Whether `close` may have something to withdraw, give back or report for a caller that is no longer there."""
+        deserted = any(map(self._is_deserted, self._callers.copy().values()))
+        return deserted or self._turns.was_cut_short() or self.engine.has_loose_ends()
 
     def for_child(self) -> Driver:
         """Touches no lock, event loop or socket: after a fork, those are the parent's."""
         return type(self)(self.engine.successor(), self.tls)
 
-    def _raise_left_over(self) -> None:
-        failure, self.engine.left_over = self.engine.left_over, None
-        if failure is not None:
-            raise failure
+    def _turn(self, action: Callable[..., None] | None = None, *arguments: object) -> None:
+        self._turns.take(self._act, action, arguments)
 
-    def _begin(self, request: Request[Any], now: float) -> None:
-        """Clones of a snapshot all hold one id and a dead connection, and only the wall clock may show the gap."""
-        wall_clock = time()
-        if wall_clock - self._last_request_by_wall_clock > STAMP_LIFE:
-            self.engine.doubt_connection()
-        self._last_request_by_wall_clock = wall_clock
+    def _act(self, action: Callable[..., None] | None, arguments: tuple[object, ...]) -> None:
+        if action is not None:
+            action(*arguments)
+        self._allow_for_pause()
+        self._advance()
+        finished = self.engine.tracker.finished
+        self._wake(finished)
+        finished.clear()
+
+    def _start_over(self) -> None:
+        """May itself be cut short, and is then repeated."""
+        self._races.clear()
+        for channel in list(self._links):
+            channel.open = False
+            self.close_link(channel)
+        self.engine.start_over(list(self._callers))
+        self._give_up_for_the_departed()
+
+    def _begin(self, request: Request[Any], caller: Caller, now: float) -> None:
+        self._callers_to_check += _CALLERS_CHECKED
+        if self._callers_to_check >= len(self._callers):
+            self._give_up_for_the_departed()
+        self._callers[request] = caller
         self.engine.submit(request, now)
+
+    def _hand_over(self, request: Request[Any]) -> Any:
+        """If any other exception than the request's own follows, the request must still be given up."""
+        try:
+            outcome = request.outcome()
+        except BaseException as error:
+            if error is request.error:
+                self._callers.pop(request, None)
+            raise
+        del self._callers[request]
+        return outcome
+
+    def _give_up(self, request: Request[Any]) -> None:
+        self.engine.tracker.give_up(request)
+        self._callers.pop(request, None)
+
+    def _give_up_for_the_departed(self) -> None:
+        """A second exception can keep a caller from giving up by itself."""
+        self._callers_to_check = 0
+        for request, caller in self._callers.copy().items():
+            if caller.is_over() and request in self._callers:  # In this order, since it may just have left properly.
+                self._give_up(request)
+
+    def _is_deserted(self, caller: Caller) -> bool:
+        return caller.is_over()
+
+    def _begin_closing(self) -> None:
+        self._catch_up()  # An item may have lain in the socket for longer than the cluster remembers it.
+        self._give_up_for_the_departed()
+        self.engine.begin_closing(monotonic())
+
+    def _raise_left_over(self) -> None:
+        failure = self.engine.left_over
+        if failure is not None:
+            try:
+                self.engine.left_over = None
+                raise failure
+            except BaseException as raised:
+                if raised is not failure:
+                    self.engine.left_over = failure
+                raise
+
+    def _allow_for_pause(self) -> None:
+        """Clones of a snapshot all hold one id and a dead connection, and only the wall clock may show the gap."""
+        now, wall_clock = monotonic(), time()
+        if max(now - self._last_turn_at, wall_clock - self._last_turn_by_wall_clock) > STAMP_LIFE:
+            self._catch_up()
+            self.engine.doubt_connection()
+        self._last_turn_at, self._last_turn_by_wall_clock = now, wall_clock
 
     def _advance(self) -> None:
         engine = self.engine
         home = engine.home
+        if engine.is_closing():
+            self._give_up_for_the_departed()
+            engine.callers = list(self._callers)
         while True:
             engine.advance(monotonic())
             while home.changed:
@@ -120,8 +216,8 @@ class Driver(ABC):
 
     def _catch_up(self) -> None:
         """Reads what came while nobody was listening, so that a call is not sent into a connection that has ended."""
-        watched = Watched(self._links)
-        watched.serve(watched.poll.poll(0))
+        for link in list(self._links.values()):
+            link.drain()
 
 
 def report(failure: MusterError) -> None:
@@ -138,28 +234,8 @@ _drivers: WeakSet[Driver] = WeakSet()
 def _withdraw_abandoned_waits() -> None:
     """A take that Ctrl-C or a deadline cut short would otherwise swallow an item after the program has ended."""
     for driver in list(_drivers):
-        engine = driver.engine
-        owes = engine.tracker.abandoned or engine.tracker.closing.has_loose_calls()
-        if driver.pid == os.getpid() and (owes or engine.is_closing() or engine.left_over):
+        if driver.pid == os.getpid() and driver.has_loose_ends():
             try:
                 driver.close()
             except MusterError as failure:
                 report(failure)
-
-
-class Watched:
-    """The links' sockets at one moment. Unlike epoll, poll keeps nothing in the kernel for a forked child to share."""
-
-    def __init__(self, links: dict[Channel, Link]) -> None:
-        self.poll = new_poll()
-        self._by_descriptor = {}
-        for link in links.values():
-            if link.socket is not None:
-                self._by_descriptor[link.socket.fileno()] = link
-                self.poll.register(link.socket, POLLIN | (POLLOUT if link.wants_to_write else 0))
-
-    def serve(self, events: list[tuple[int, int]]) -> None:
-        for descriptor, mask in events:
-            link = self._by_descriptor.get(descriptor)
-            if link is not None:
-                link.on_ready(mask != POLLOUT, bool(mask & POLLOUT))

@@ -70,6 +70,14 @@ class Link:
         except OSError as error:
             self._fail(error)
 
+    def drain(self) -> None:
+        """Reads all that has come. Unlike a poll, this never lets another green thread run."""
+        try:
+            while self._opening is None and self.channel.open and self._read():
+                pass
+        except OSError as error:
+            self._fail(error)
+
     def flush(self) -> None:
         if self._opening is None and not self.wants_to_write:
             try:
@@ -124,8 +132,11 @@ class Link:
         self._opening = None
         self._write()
 
-    def _read(self) -> None:
-        """Goes on after filling a frame, since TLS may hold bytes that no longer make the socket readable."""
+    def _read(self) -> bool:
+        """Says whether more may have come.
+
+        It goes on after filling a frame, since TLS may hold bytes that no longer make the socket readable.
+        """
         assert self.socket is not None
         channel = self.channel
         try:
@@ -135,11 +146,12 @@ class Link:
                 elif channel.gap is None and (data := self.socket.recv(_READ_BYTES)):
                     channel.received(data, monotonic())
                     if channel.gap is None:
-                        return
+                        break
                 else:
                     raise ConnectionError("the node closed the connection")
         except self._would_block:
-            return
+            return False
+        return True
 
     def _write(self) -> bool:
         """Writes until the socket is full, and says whether it took anything."""

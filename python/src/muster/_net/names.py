@@ -18,11 +18,14 @@ os.register_at_fork(after_in_child=_under_way.clear)
 
 
 def numeric(address: str) -> Place | None:
-    """None for a name, which has to be looked up."""
+    """None for what has to be looked up. Under gevent, `getaddrinfo` would let a timeout into the caller's turn."""
     try:
-        return _resolve(address, socket.AI_NUMERICHOST)[0]
+        host, port = host_and_port(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        socket.inet_pton(family, host)
     except (OSError, ValueError):
         return None
+    return family, (host, port)
 
 
 def as_text(place: Place) -> str:
@@ -62,8 +65,8 @@ class Lookup:
             self.done = True
 
 
-def _resolve(address: str, flags: int = 0) -> list[Place]:
+def _resolve(address: str) -> list[Place]:
     """Passing bytes saves loading the IDNA codec."""
     host, port = host_and_port(address)
-    found = socket.getaddrinfo(host.encode() if host.isascii() else host, port, type=socket.SOCK_STREAM, flags=flags)
+    found = socket.getaddrinfo(host.encode() if host.isascii() else host, port, type=socket.SOCK_STREAM)
     return [(family, place) for family, _, _, _, place in found]

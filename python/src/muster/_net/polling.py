@@ -1,15 +1,39 @@
-"""`select.poll`, or a stand-in where eventlet has taken it away."""
+"""Waits for sockets by `select.poll`, or by a stand-in where eventlet has taken that away."""
 
 from __future__ import annotations
 
 import select
 import socket
 
+from .._typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .._engine.channel import Channel
+    from .link import Link
+
 POLLIN = 1
 POLLOUT = 4
 
 
-def new_poll() -> select.poll | _SelectPoll:
+class Watched:
+    """The links' sockets at one moment. Unlike epoll, poll keeps nothing in the kernel for a forked child to share."""
+
+    def __init__(self, links: dict[Channel, Link]) -> None:
+        self.poll = _new_poll()
+        self._by_descriptor = {}
+        for link in links.values():
+            if link.socket is not None:
+                self._by_descriptor[link.socket.fileno()] = link
+                self.poll.register(link.socket, POLLIN | (POLLOUT if link.wants_to_write else 0))
+
+    def serve(self, events: list[tuple[int, int]]) -> None:
+        for descriptor, mask in events:
+            link = self._by_descriptor.get(descriptor)
+            if link is not None:
+                link.on_ready(mask != POLLOUT, bool(mask & POLLOUT))
+
+
+def _new_poll() -> select.poll | _SelectPoll:
     return select.poll() if hasattr(select, "poll") else _SelectPoll()
 
 

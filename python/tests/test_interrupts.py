@@ -1,0 +1,114 @@
+"""An exception from a signal handler or a green thread's timeout may land between any two lines of the client."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+import uuid
+
+import pytest
+from conftest import ROOT, eventually, python
+from test_closing import has_waiter
+
+import muster
+
+VARIANTS = [
+    ("blocking", "alone"),
+    ("blocking", "shared"),
+    ("blocking", "named"),
+    ("asyncio", "alone"),
+    ("asyncio", "shared"),
+    ("gevent", "shared"),
+]
+
+
+def test_an_exception_at_any_line_garbles_no_call_and_loses_nothing(client):
+    """The workers mostly wait for the cluster, so they run at once."""
+    with contextlib.ExitStack() as running:
+        workers = {}
+        for variant in VARIANTS:
+            run = client.namespaces.create(uuid.uuid4().hex).token
+            workers[variant] = running.enter_context(python(ROOT / "python/tests/interrupted_worker.py", *variant, run))
+        lines_tried = {variant: int(worker.communicate()[0] or 0) for variant, worker in workers.items()}
+    assert min(lines_tried.values()) > 500, lines_tried
+
+
+@pytest.mark.parametrize("library", ["gevent", "eventlet"])
+def test_no_other_green_thread_runs_inside_a_turn(cluster, run, library):
+    program = f"""
+import {library}
+if "{library}" == "gevent":
+    import gevent.monkey
+    gevent.monkey.patch_all()
+else:
+    eventlet.monkey_patch()
+import greenlet, muster, time, traceback
+
+def note(_event, greenlets):
+    stack = traceback.extract_stack(greenlets[0].gr_frame) if greenlets[0].gr_frame else []
+    switches.append([frame.name for frame in stack if "muster" in frame.filename])
+
+switches = []
+greenlet.settrace(note)
+for address in {cluster.nodes[0]!r}, {cluster.nodes[0].replace("127.0.0.1", "localhost")!r}:
+    with muster.Client(address, namespace={run!r}) as client:
+        for _ in range(3):
+            client.value("large").set(bytes(8 << 20))
+            time.sleep(0.02)
+assert any("_see_through" in stack for stack in switches)
+assert not (in_turns := [stack for stack in switches if "_take" in stack]), in_turns
+"""
+    with python("-c", program) as process:
+        assert process.wait(120) == 0
+
+
+def test_consumers_that_are_cancelled_as_their_items_come_lose_none(run, client):
+    async def cancel_and_close():
+        async with muster.AsyncClient(namespace=run) as worker:
+            take = worker.queue("jobs").take()
+            client.queue("jobs").put("job")
+            await worker.ready()
+            await asyncio.wait([take.send(None)])  # The item has come, and the consumer has yet to run.
+            asyncio.get_running_loop().call_soon(take.close)
+
+    asyncio.run(cancel_and_close())
+    assert client.queue("jobs").poll() == "job"
+
+
+def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, client):
+    worker = muster.AsyncClient(namespace=run)
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        take = loop.create_task(worker.queue("stopped").take())
+        loop.run_until_complete(asyncio.to_thread(eventually, lambda: has_waiter(client, "stopped")))
+        client.queue("stopped").put("job")
+        worker.close()
+        assert client.queue("stopped").poll() == "job"
+        with pytest.raises(muster.OutcomeUnknownError):
+            loop.run_until_complete(take)
+
+
+def test_a_signal_handler_that_closes_the_client_sees_the_closing_through(run, client):
+    worker, sizes = muster.Client(namespace=run), []
+
+    def close(*_):
+        client.queue("handled").put("job")
+        worker.close()
+        sizes.append(client.queue("handled").size())  # It could end the process here.
+
+    def signal_in_poll(_frame, event, function):
+        if event == "c_call" and function.__name__ == "poll":
+            sys.setprofile(None)
+            eventually(lambda: has_waiter(client, "handled"))
+            os.kill(os.getpid(), signal.SIGUSR1)
+
+    worker.counter("connected").add()
+    previous = signal.signal(signal.SIGUSR1, close)
+    try:
+        sys.setprofile(signal_in_poll)
+        with pytest.raises(muster.OutcomeUnknownError):
+            worker.queue("handled").take()
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGUSR1, previous)
+    assert sizes == [1]
