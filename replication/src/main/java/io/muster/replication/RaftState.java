@@ -28,6 +28,7 @@ final class RaftState {
     private long trustedLineage;
     private long trustedAfter;
     private boolean lost;
+    private boolean trusted;
     private long durableIndex;
 
     private record Write(long ticket, long index) {}
@@ -64,6 +65,14 @@ final class RaftState {
 
     /** Whether this replica may vote, campaign, confirm reads and have its acknowledgements counted. */
     boolean isTrusted() {
+        return trusted;
+    }
+
+    /**
+     * Whether the replica was trusted when this folder last ran here, and has forgotten nothing since. That is not yet
+     * trust: a copy of the folder may have run on another machine meanwhile.
+     */
+    boolean isMarked() {
         return trustedLineage == host.lineage();
     }
 
@@ -75,7 +84,10 @@ final class RaftState {
         if (lost) {
             return Trust.LOST;
         }
-        return isTrusted() || host.isDiskProven() ? Trust.TRUSTED : host.isCopy() ? Trust.COPIED : Trust.SUSPECT;
+        if (trusted || host.isDiskProven()) {
+            return Trust.TRUSTED;
+        }
+        return isMarked() ? Trust.MARKED : host.isCopy() ? Trust.COPIED : Trust.SUSPECT;
     }
 
     /**
@@ -110,8 +122,12 @@ final class RaftState {
         return votedFor == node;
     }
 
-    /** Ends recovery. An earlier life may have voted in this term, so this one will not. */
+    /** Ends recovery. An earlier life may have cast a vote in this term that is forgotten, so this one casts none. */
     void trust() {
+        trusted = true;
+        if (isMarked()) {
+            return;
+        }
         votedFor = self;
         trustedLineage = host.lineage();
         trustedAfter = log.lastIndex();
@@ -122,6 +138,7 @@ final class RaftState {
     void loseTrust(boolean dataLost) {
         life = host.random().nextLong() | 1;
         held.clear();
+        trusted = false;
         trustedLineage = 0;
         lost |= dataLost;
         save();

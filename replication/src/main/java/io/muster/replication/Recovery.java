@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * least as advanced as theirs. If there is a leader, it does the copying.
  *
  * <p>A voter that has lost its data is no witness: what it shared with one other voter alone rests on that one's disk. So
- * while any is lost, recovery needs a trusted majority.
+ * while any is lost, recovery needs a majority that is trusted or marked.
+ *
+ * <p>A replica whose process has only restarted has forgotten nothing, unless its folder was left behind in a move. The
+ * copy could count only after every other voter had accepted it, so one trusted voter's answer rules that out.
  */
 final class Recovery {
     private static final long ASK_EVERY_MILLIS = 100;
@@ -47,13 +50,13 @@ final class Recovery {
                 state.term(),
                 inquirerLife,
                 log.last(),
-                state.standing() == Trust.TRUSTED && state.lacksSecondWitness() ? Trust.SUSPECT : state.standing(),
+                state.standing().isIntact() && state.lacksSecondWitness() ? Trust.SUSPECT : state.standing(),
                 state.committedMembership(),
                 log.membership());
         return LegacyForces.withoutUndoneMembers(recoveryResponse, log.last().term());
     }
 
-    /** A replica with no state learns whom to ask from those who write to it. */
+    /** A replica with no state, or an old one, learns whom to ask from those who write to it. */
     void meet(int node) {
         if (acquaintances.add(node)) {
             nextAskAt = 0;
@@ -90,6 +93,9 @@ final class Recovery {
             return true; // It became a voter in this life, so it has made no promise that it could have forgotten.
         }
         learnMemberships(state.self, recoveryResponse(state, state.life));
+        if (state.isMarked() && (isAnyTrusted() || witnesses().isEmpty())) {
+            return true;
+        }
         askIfDue();
         if (!hasEnoughWitnesses()) {
             return false;
@@ -115,7 +121,7 @@ final class Recovery {
         return !silent.isEmpty() || hasEnoughWitnesses()
                 ? silent
                 : witnesses().stream()
-                        .filter(node -> standingOf(node) != Trust.TRUSTED)
+                        .filter(node -> !standingOf(node).isIntact())
                         .toList();
     }
 
@@ -190,8 +196,14 @@ final class Recovery {
         }
         nextAskAt = state.host.now() + ASK_EVERY_MILLIS;
         boolean knowsVoters = committed.version() > 0;
-        for (int node : knowsVoters ? witnesses() : acquaintances) {
-            state.host.send(node, new RecoveryRequest(state.term(), state.life, committed.version(), knowsVoters));
+        Set<Integer> witnesses = witnesses();
+        Set<Integer> asked = new TreeSet<>(witnesses);
+        if (!knowsVoters || state.isMarked()) {
+            asked.addAll(acquaintances); // The only trusted voter in reach may have joined while this one was down.
+        }
+        for (int node : asked) {
+            boolean asVoter = knowsVoters && witnesses.contains(node);
+            state.host.send(node, new RecoveryRequest(state.term(), state.life, committed.version(), asVoter));
         }
     }
 
@@ -217,7 +229,8 @@ final class Recovery {
     }
 
     private boolean coversItsLosses(Membership membership) {
-        return count(membership, Trust.LOST) == 0 || membership.wouldKnowOfAnyCommit(count(membership, Trust.TRUSTED));
+        return count(membership, Trust.LOST) == 0
+                || membership.wouldKnowOfAnyCommit(count(membership, Trust.TRUSTED) + count(membership, Trust.MARKED));
     }
 
     private boolean hasIntactQuorum(Membership membership) {

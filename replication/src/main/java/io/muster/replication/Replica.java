@@ -40,7 +40,7 @@ public final class Replica {
             state.awaitDurable(log.lastIndex());
         }
         election = new Election(state);
-        recovery = state.isTrusted() ? null : new Recovery(state);
+        recovery = new Recovery(state);
     }
 
     public long term() {
@@ -184,7 +184,7 @@ public final class Replica {
 
     /** Whether this replica's word would count towards refilling that voter. */
     public boolean canRefill(int node) {
-        return state.isTrusted() && !(state.log.membership().isVoter(node) && state.lacksSecondWitness());
+        return state.isMarked() && !(state.log.membership().isVoter(node) && state.lacksSecondWitness());
     }
 
     /** Takes in what the disk and the messages so far allow: commits, the end of recovery, an election. */
@@ -234,7 +234,7 @@ public final class Replica {
     /** Takes the next entry of the log on disk, while the node starts. The saved commit index may lie further on. */
     public void restore(Entry entry, long savedCommit) {
         state.restore(entry, savedCommit);
-        recovery = state.isTrusted() ? null : new Recovery(state);
+        recovery = new Recovery(state);
     }
 
     /** Writes the commit index down, so that a restart replays this far by itself. */
@@ -268,8 +268,16 @@ public final class Replica {
      */
     public HardState childState(long splitIndex, long childTerm) {
         HardState parent = hardState();
-        boolean firstLife = recovery == null && splitIndex > parent.trustedAfter();
+        boolean firstLife = state.isMarked() && splitIndex > parent.trustedAfter();
         return new HardState(childTerm, NOBODY, 0, firstLife ? parent.trustedLineage() : 0, 0, parent.lost());
+    }
+
+    /** For a replica that was just made from its parent's {@link #childState}. */
+    public void inheritTrustOf(Replica parent) {
+        if (parent.state.isTrusted() && state.isMarked()) {
+            recovery = null;
+            state.trust();
+        }
     }
 
     private void onAppend(int from, Append append) {

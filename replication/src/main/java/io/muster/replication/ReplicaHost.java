@@ -47,7 +47,7 @@ public interface ReplicaHost {
         return true;
     }
 
-    /** Whether the node has vowed to promise nothing more in this run. */
+    /** Whether no recovery may end: the node has vowed to promise nothing more, or a partner refuses its folder. */
     default boolean isSuspended() {
         return false;
     }

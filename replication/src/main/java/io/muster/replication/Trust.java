@@ -8,6 +8,13 @@ public enum Trust {
     COPIED,
     /** Nothing shows that its disk is old, and nothing that it is current. */
     SUSPECT,
+    /** Its disk holds all that it promised on this machine. The folder may have been left behind in a move. */
+    MARKED,
     /** Its disk is known to hold all that it has promised. */
-    TRUSTED
+    TRUSTED;
+
+    /** Whether it has forgotten nothing, provided that no other voter knows of a later folder. */
+    boolean isIntact() {
+        return this == MARKED || this == TRUSTED;
+    }
 }

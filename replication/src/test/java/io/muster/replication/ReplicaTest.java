@@ -151,6 +151,7 @@ class ReplicaTest {
         b.putBack(old);
         b.startAsIfForced();
         c.startAsIfForced();
+        b.excused = c.excused = Set.of(a.id);
         group.run(3000);
         assertThat(group.leaders()).hasSize(1);
         a.restartProcess();
@@ -170,7 +171,7 @@ class ReplicaTest {
         c.restartProcess();
         group.run(5000);
         assertThat(group.leaders()).isEmpty();
-        assertThat(group.hosts).filteredOn(host -> host.replica.isRecovering()).containsExactly(a, b);
+        assertThat(group.hosts).filteredOn(host -> host.replica.isRecovering()).containsExactly(a, b, c);
     }
 
     @Test

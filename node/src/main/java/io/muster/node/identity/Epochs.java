@@ -128,7 +128,7 @@ public final class Epochs implements Peers.Header {
         if (peer.accepted
                 && peer.nonce() == origin.senderNonce
                 && origin.receiverNonce == own.epoch().nonce()) {
-            return !verdicts.awaitsObjections();
+            return true;
         }
         contacts.queryUnlessJustDone(peer, origin.address);
         return false;

@@ -12,8 +12,6 @@ public interface LocalReplicas {
 
     boolean areAllTrusted();
 
-    boolean isAnyTrusted();
-
     /** Whether some replica knows of a primary. */
     boolean isAnyServing();
 
@@ -23,9 +21,6 @@ public interface LocalReplicas {
     /** The disk was current when this run began, so replicas need not wait for these nodes' word. */
     void trustDisk(Set<Integer> absent);
 
-    /** Every replica must recover, whatever the mark says. */
-    void doubtDisk();
-
     /** Every replica durably gives up its trust, and does not get it back in this run. */
     void suspend();
 
@@ -34,7 +29,7 @@ public interface LocalReplicas {
     /** What the replicas of these groups say to that node's starting over. One that has no state says nothing. */
     List<GroupVote> votesOnRefilling(int node, List<Integer> groups);
 
-    /** Says what the node's peers, and its own files, make of its folder. */
+    /** Says what the node's peers, and its own files, make of its folder. A partner's refusal ends all trust. */
     void useEvidence(FolderEvidence evidence);
 
     void onPeerReplaced(int node);

@@ -9,7 +9,7 @@ import java.util.Comparator;
  *
  * @param firstEpoch where its folder last started over, or 0
  * @param supporters how many of its partners accept it
- * @param isEstablished whether its disk is proven, it is past its start, and it is not stopping
+ * @param isEstablished whether its disk is proven and it is not stopping
  * @param isRecognised whether any peer has accepted it
  */
 record Rank(long firstEpoch, int supporters, boolean isEstablished, boolean isRecognised, Epoch epoch) {

@@ -20,7 +20,6 @@ final class Verdicts {
     /** Several of the gaps at which running nodes dial an address that one of them has had. */
     private static final long LISTENING_MILLIS = 1500;
 
-    private static final long OBJECTION_MILLIS = 1000;
     private static final long OUTRANKED_MILLIS = 1200;
 
     private final int self;
@@ -32,7 +31,6 @@ final class Verdicts {
     private final List<KnownPeer> refusers = new ArrayList<>();
     private final long startedAt;
     private final boolean hasRunBefore;
-    private boolean awaitsObjections = true;
     private boolean recognised;
     private long outrankedSince;
     private long lastOutrankedAt;
@@ -86,11 +84,6 @@ final class Verdicts {
         peer.refusalBy = origin.senderNonce();
         peer.refusalFrom = origin.address();
         publish();
-        // The mark must not vouch for a folder that was left behind, to a peer that has not heard of the move.
-        if (replicas.isAnyTrusted()
-                && (awaitsObjections() || (replicas.partners().contains(peer.id) && supporters() == 0))) {
-            replicas.doubtDisk();
-        }
     }
 
     void onInUse(KnownPeer peer, Origin origin, InUse rival, Rank own) {
@@ -141,27 +134,12 @@ final class Verdicts {
     }
 
     boolean isEstablished() {
-        return !awaitsObjections() && replicas.isDiskProven();
+        return replicas.isDiskProven();
     }
 
     @Nullable
     String mustStopBecause() {
         return mustStopBecause;
-    }
-
-    /**
-     * Two folders that were left behind together would accept each other, each with its mark. So a node that starts out
-     * trusted first gives all its partners a chance to object, unless an established one has accepted it.
-     */
-    boolean awaitsObjections() {
-        if (awaitsObjections) {
-            List<KnownPeer> partners = partners();
-            awaitsObjections = replicas.isAnyTrusted()
-                    && clock.now() - startedAt < OBJECTION_MILLIS
-                    && !partners.stream().allMatch(KnownPeer::acceptsUs)
-                    && partners.stream().noneMatch(peer -> peer.acceptsUs() && peer.isEstablished());
-        }
-        return awaitsObjections;
     }
 
     /** A stray copy refuses the true folders just as they refuse it, and that must not trouble them. */

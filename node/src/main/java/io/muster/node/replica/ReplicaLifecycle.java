@@ -65,6 +65,7 @@ final class ReplicaLifecycle {
         services.store().saveRecord(id, record.encode());
         GroupReplica child = groups.add(id, record, new Log(birth.position(), birth.membership()), state, false);
         parent.dependants.add(child);
+        child.replica.inheritTrustOf(parent.replica);
         if (parent.replica.leader() != null) {
             child.replica.standNow();
         } else {

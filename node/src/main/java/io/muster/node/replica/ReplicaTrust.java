@@ -35,7 +35,9 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public void trustDisk(Set<Integer> absent) {
-        excusedWitnesses = absent;
+        if (!evidence.isRefusedByPartner()) {
+            excusedWitnesses = absent;
+        }
     }
 
     void noteRangeOf(GroupReplica group) {
@@ -47,8 +49,9 @@ public final class ReplicaTrust implements LocalReplicas {
         }
     }
 
+    /** A partner that refuses the folder may have shared calls with a later one, and nobody else's word outweighs that. */
     boolean isSuspended() {
-        return suspended;
+        return suspended || evidence.isRefusedByPartner();
     }
 
     /** Whether the folder is as good as lost, though it keeps its data until a vote lets it start over. */
@@ -117,8 +120,7 @@ public final class ReplicaTrust implements LocalReplicas {
         return replicas().noneMatch(Replica::isRecovering);
     }
 
-    @Override
-    public boolean isAnyTrusted() {
+    private boolean isAnyTrusted() {
         return !replicas().allMatch(Replica::isRecovering);
     }
 
@@ -141,8 +143,9 @@ public final class ReplicaTrust implements LocalReplicas {
         doubtDisk();
     }
 
-    @Override
-    public void doubtDisk() {
+    /** Every replica must recover, whatever the mark, a ticket or the operator has said. */
+    private void doubtDisk() {
+        excusedWitnesses = null;
         proven.clear();
         groups.all().forEach(group -> group.loseTrust(false));
     }
@@ -163,6 +166,9 @@ public final class ReplicaTrust implements LocalReplicas {
 
     @Override
     public void useEvidence(FolderEvidence latest) {
+        if (latest.isRefusedByPartner() && !evidence.isRefusedByPartner()) {
+            doubtDisk();
+        }
         evidence = latest;
     }
 

@@ -24,6 +24,9 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         List<Integer> waitingFor = List.copyOf(awaited);
         List<Integer> lost = lostAmong(voters, replicas);
         List<Integer> absent = absentAmong(voters);
+        List<Integer> toBringBack = waitingFor.stream()
+                .filter(node -> absent.isEmpty() || !lost.contains(node))
+                .toList();
         // Recovery also waits for a voter whose removal has not been committed.
         List<Integer> witnesses =
                 Stream.concat(voters.stream(), waitingFor.stream()).distinct().toList();
@@ -46,7 +49,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         List<Integer> disksToTrust = List.of();
         String advice;
         if (2 * absent.size() >= voters.size() || !absentMajority(group).isEmpty()) {
-            advice = "Too few of its replicas are running. Start " + addresses(waitingFor)
+            advice = "Too few of its replicas are running. Start " + addresses(toBringBack)
                     + ". If they are gone for good, " + SALVAGE + ".";
         } else if (replicas.values().stream().allMatch(replica -> replica.end() < 0)) {
             advice = "No running node has a copy of it. " + whereToFindACopy(group);
@@ -90,7 +93,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             advice = "It is electing a primary. If this lasts, check the disks of " + addresses(voters)
                     + " and the network between them.";
         }
-        return new StuckGroup(group, waitingFor, disksToTrust, advice);
+        return new StuckGroup(group, toBringBack, disksToTrust, advice);
     }
 
     private List<Integer> absentAmong(List<Integer> nodes) {
@@ -108,7 +111,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         String commands = unproven.stream()
                 .map(node -> "`muster trust-disk " + (sharesAddress(node) ? node : addressOf(node)) + "`")
                 .collect(Collectors.joining(" and "));
-        return "After a reboot, a move, or a stop while another node was down, " + addresses(unproven)
+        return "After a reboot, a move, a stop while another node was down, or a stop of them all, " + addresses(unproven)
                 + " cannot tell a current disk from an old copy without "
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"

@@ -1,5 +1,6 @@
 package io.muster.simulation.scenario;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -43,6 +44,8 @@ class IdentityStoriesTest extends Story {
 
         b.abandon();
         moved.start();
+        world.runFor(2 * SECOND);
+        assertThat(List.of(moved, c)).allMatch(cluster.operator()::trustDisk); // All three have been stopped.
         assertReturns(read, 5);
     }
 
@@ -58,6 +61,98 @@ class IdentityStoriesTest extends Story {
         within(10 * SECOND, () -> !a.isMember() && !b.isMember());
         assertReturns(read, 3);
         assertThat(moved).allMatch(Machine::isMember);
+    }
+
+    @Test
+    void twoFoldersLeftBehindTogetherServeNothingWhileTheThirdNodeIsDown() {
+        Stream.of(a, b).forEach(Machine::abandon);
+        List<Machine> moved = Stream.of(a, b).map(cluster::copyToNewMachine).toList();
+        moved.forEach(Machine::start);
+        add(3);
+        moved.forEach(Machine::abandon);
+        c.crash();
+
+        Stream.of(a, b).forEach(Machine::comeOutOfRetirement);
+        assertNoAnswerFor(20 * SECOND, clientOnlyOf(a).call(GET));
+
+        Stream.of(a, b).forEach(Machine::abandon);
+        moved.forEach(Machine::comeOutOfRetirement);
+        c.start();
+        assertReturns(clientOf(c).call(GET), 3);
+    }
+
+    @Test
+    void twoOldCopiesServeNothingBesideANodeWhoseProcessHasBeenDownSinceTheyWereMade() {
+        c.crash();
+        add(1);
+        MemoryDisk.Copy oldA = a.drive().disk().copy();
+        MemoryDisk.Copy oldB = b.drive().disk().copy();
+        add(4);
+        Stream.of(a, b).forEach(Machine::cutPower);
+        a.drive().disk().restore(oldA);
+        b.drive().disk().restore(oldB);
+
+        cluster.members().forEach(Machine::start);
+
+        assertNoAnswerFor(20 * SECOND, send(GET));
+    }
+
+    @Test
+    void restartsBesideADeadNodeNeedNoOperatorWhileOneProcessRuns() {
+        a.cutPower();
+        for (int added = 1; added <= 4; added++) {
+            restart(added % 2 == 0 ? b : c);
+            assertReturns(send(ADD), added);
+        }
+    }
+
+    @Test
+    void afterAllThreeHaveStoppedTheFirstTwoBackAreToldToRunTrustDisk() {
+        add(5);
+        Answer read = stopInTurnAndStartTheFirstTwo();
+
+        assertNoAnswerFor(5 * SECOND, read);
+        assertThat(cluster.health().stuckGroups())
+                .isNotEmpty()
+                .allSatisfy(stuck -> assertThat(stuck.advice())
+                        .contains("muster trust-disk " + a.address(), "muster trust-disk " + b.address()));
+        Stream.of(a, b).forEach(cluster.operator()::trustDisk);
+        assertReturns(read, 5);
+    }
+
+    @Test
+    @ExpectedToFail("They see what two folders that were left behind see, so they wait for the third or for trust-disk")
+    void afterAllThreeHaveStoppedTheFirstTwoBackServeByThemselves() {
+        add(5);
+        Answer read = stopInTurnAndStartTheFirstTwo();
+
+        within(10 * SECOND, read::isGiven);
+    }
+
+    @Test
+    void aFolderThatAPartnerHasRefusedDoesNotCountOnADeadPartnersWord() {
+        c.crash();
+        aIsRefusedAfterASleepAndMeetsC();
+    }
+
+    @Test
+    void aFolderThatAPartnerHasRefusedDoesNotCountByItsOldTicket() {
+        c.crash();
+        stopCleanly(a);
+        a.start();
+        aIsRefusedAfterASleepAndMeetsC();
+    }
+
+    @Test
+    void aFolderThatAPartnerHasRefusedDoesNotCountBesideOneThatSlept() {
+        Runnable wakeC = c.pause();
+        Cut asleep = network.drop(around(c));
+        aIsRefusedAfterASleep();
+
+        asleep.heal();
+        wakeC.run();
+
+        assertNoAnswerFor(20 * SECOND, clientOnlyOf(c).call(GET));
     }
 
     @Test
@@ -321,6 +416,34 @@ class IdentityStoriesTest extends Story {
             assertReturns(send(GET), 3);
             within(MINUTE, () -> cluster.newestMap().servingAddresses().equals(addresses));
         }
+    }
+
+    private Answer stopInTurnAndStartTheFirstTwo() {
+        Stream.of(a, b, c).forEach(this::stopCleanly);
+        Stream.of(a, b).forEach(Machine::start);
+        return send(GET);
+    }
+
+    private void aIsRefusedAfterASleepAndMeetsC() {
+        aIsRefusedAfterASleep();
+        c.start();
+        assertNoAnswerFor(20 * SECOND, clientOnlyOf(c).call(GET));
+    }
+
+    /** With C away, a copy of the sleeping A serves beside B and dies. A wakes, B refuses it, and B dies too. */
+    private void aIsRefusedAfterASleep() {
+        assertReturns(clientOnlyOf(b).call(ADD), 1);
+        Runnable wake = a.pause();
+        Machine copy = cluster.copyToNewMachine(a);
+        copy.start();
+        RunningNode vouchedFor = copy.running();
+        vouchedFor.execute(() -> vouchedFor.node().trustDisk(Set.of(c.id())));
+        assertReturns(clientOnlyOf(b).call(ADD), 2);
+        copy.abandon();
+        world.runFor(2 * SECOND);
+        wake.run();
+        within(10 * SECOND, () -> replicaOn(a).lost());
+        b.crash();
     }
 
     private Machine move(Machine old) {

@@ -164,6 +164,7 @@ class RejoinStoriesTest extends Story {
         cluster.readdress(b, first);
         Stream.of(a, b).forEach(Machine::start);
 
+        assertThat(List.of(a, b)).allMatch(cluster.operator()::trustDisk); // C stays down.
         within(10 * SECOND, () -> cluster.health().primaryOf(GROUP) >= 0);
     }
 

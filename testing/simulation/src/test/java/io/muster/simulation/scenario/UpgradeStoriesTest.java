@@ -87,6 +87,7 @@ class UpgradeStoriesTest extends Story {
         List<Machine> current =
                 Stream.of(keepers).map(cluster::copyToNewMachine).toList();
         cluster.members().forEach(Machine::start);
+        current.forEach(cluster.operator()::trustDisk); // Version 0.1.0 had no doubts about copies.
         add(5);
         untilHealthy();
         stopForUpgrade();
