@@ -21,7 +21,7 @@ public interface Store {
      */
     long lineage();
 
-    /** See {@code Disk.createdAt}. */
+    /** When the folder was created, plus one for each time that a copy of its files was found in their place. */
     default long folderCreatedAt() {
         return 0;
     }

@@ -5,7 +5,7 @@ import io.muster.storage.Store;
 import java.util.Arrays;
 
 /**
- * Tells a copy of a folder's files from the files themselves, by the time at which the file system created them. When all of a
+ * Tells a copy of a folder's files from the files themselves, by the times at which the file system created them. When all of a
  * group's replicas have lost their marks, only that tells a power cut from old copies. It misses a copy of the whole disk.
  */
 final class FolderOrigin {

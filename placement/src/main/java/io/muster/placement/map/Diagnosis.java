@@ -111,7 +111,8 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
         String commands = unproven.stream()
                 .map(node -> "`muster trust-disk " + (sharesAddress(node) ? node : addressOf(node)) + "`")
                 .collect(Collectors.joining(" and "));
-        return "After a reboot, a move, a stop while another node was down, or a stop of them all, " + addresses(unproven)
+        return "After a reboot, a move, a stop while another node was down, or a stop of them all, "
+                + addresses(unproven)
                 + " cannot tell a current disk from an old copy without "
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"

@@ -31,8 +31,13 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
-    /** When the file system created the folder's files. A copy of them has another time, though a copy of the disk has not. */
+    /** When the file system created the folder's first file. A copy of it has another time, though a copy of the disk has not. */
     default long createdAt() {
+        return 0;
+    }
+
+    /** The same for a file that exists, whatever is written to it later. Always 0 if the file system keeps no such times. */
+    default long createdAt(String name) throws IOException {
         return 0;
     }
 

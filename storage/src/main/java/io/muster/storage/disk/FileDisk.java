@@ -10,10 +10,12 @@ import java.io.RandomAccessFile;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +40,7 @@ public final class FileDisk implements Disk, Closeable {
     private final FileStore volume;
     private final AsynchronousFileChannel lock;
     private final long createdAt;
+    private final boolean keepsCreationTimes;
     private final FolderWatch watch;
     private final @Nullable MarkFile mark;
     private final Set<FileHandle> handles = ConcurrentHashMap.newKeySet();
@@ -54,9 +57,8 @@ public final class FileDisk implements Disk, Closeable {
         this.volume = Files.getFileStore(this.folder);
         this.lock = lock(this.folder);
         try {
-            this.createdAt = Files.readAttributes(this.folder.resolve(LOCK), BasicFileAttributes.class)
-                    .creationTime()
-                    .to(TimeUnit.MICROSECONDS);
+            this.createdAt = creationTimeOf(this.folder.resolve(LOCK));
+            this.keepsCreationTimes = keepsCreationTimes(this.folder);
             this.mark = MarkFile.open(this.folder);
             this.watch = new FolderWatch(this.folder.resolve(LOCK), notices.get());
         } catch (IOException e) {
@@ -93,6 +95,26 @@ public final class FileDisk implements Disk, Closeable {
         throw new IOException("the data folder " + folder + " is in use by another process");
     }
 
+    private static long creationTimeOf(Path file) throws IOException {
+        return Files.readAttributes(file, BasicFileAttributes.class)
+                .creationTime()
+                .to(TimeUnit.MICROSECONDS);
+    }
+
+    /** Where the file system keeps none, Java gives the time of the last change instead. */
+    private static boolean keepsCreationTimes(Path folder) throws IOException {
+        Path probe = Files.write(folder.resolve(FileNames.spare(0)), new byte[0]);
+        try {
+            long created = creationTimeOf(probe);
+            Files.setLastModifiedTime(probe, FileTime.from(created + TimeUnit.DAYS.toMicros(1), TimeUnit.MICROSECONDS));
+            return creationTimeOf(probe) == created;
+        } catch (FileSystemException _) {
+            return false; // Some network file systems let nobody set a file's times.
+        } finally {
+            Files.delete(probe);
+        }
+    }
+
     private static void syncDirectory(Path directory) throws IOException {
         try (var channel = AsynchronousFileChannel.open(directory, READ)) {
             channel.force(true);
@@ -107,6 +129,11 @@ public final class FileDisk implements Disk, Closeable {
     @Override
     public long createdAt() {
         return createdAt;
+    }
+
+    @Override
+    public long createdAt(String name) throws IOException {
+        return keepsCreationTimes ? creationTimeOf(folder.resolve(name)) : 0;
     }
 
     @Override

@@ -12,6 +12,7 @@ public final class FileNames {
     private static final String SET_ASIDE_PREFIX = "damaged-";
     private static final String OUTVOTED_PREFIX = "outvoted-";
     private static final Pattern SEGMENT = Pattern.compile("log-[0-9]{12}");
+    private static final Pattern NEWEST = Pattern.compile("newest-[0-9]+");
     private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
 
@@ -23,6 +24,15 @@ public final class FileNames {
 
     public static long segmentNumber(String name) {
         return Long.parseLong(name.substring(SEGMENT_PREFIX.length()));
+    }
+
+    /** An empty file that exists while this segment is the log's newest. */
+    public static String newest(long segment) {
+        return "newest-" + segment;
+    }
+
+    public static boolean isNewest(String name) {
+        return NEWEST.matcher(name).matches();
     }
 
     public static String spare(long number) {

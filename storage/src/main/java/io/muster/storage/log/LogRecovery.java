@@ -119,8 +119,12 @@ final class LogRecovery {
     }
 
     private void startSegment(Segments segments) throws IOException {
-        segments.inherit(state.neededSegments(), state.end());
-        segments.start(state.logIndex().roll(scan.newestSegment() + 1));
+        long next = scan.newestSegment() + 1;
+        long timesCopied =
+                state.origin().timesCopiedOn(disk, files, state.logIndex().segment());
+        segments.inherit(state.neededSegments(), state.end(), timesCopied);
+        segments.start(state.logIndex().roll(next));
+        deleteAll(name -> FileNames.isNewest(name) && !name.equals(FileNames.newest(next)));
     }
 
     private boolean isUnneeded(String name) {

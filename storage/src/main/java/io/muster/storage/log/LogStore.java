@@ -34,6 +34,7 @@ public final class LogStore implements Store {
     private LogIndex logIndex = new LogIndex();
     private @Nullable LogWriter writer;
     private long lineage;
+    private long timesCopied;
     private List<Change> unflushed = new ArrayList<>();
     private List<String> obsoleteFiles = new ArrayList<>();
     private long written;
@@ -62,6 +63,7 @@ public final class LogStore implements Store {
             var segments = new Segments(disk, settings, workers, freeSpace, random.split(), lineage);
             Contents contents = recovery.resume(segments);
             outvoted.look();
+            timesCopied = segments.timesCopied();
             writer = new LogWriter(segments, workers, this::onSynced);
             return contents;
         } catch (IOException e) {
@@ -77,7 +79,7 @@ public final class LogStore implements Store {
 
     @Override
     public long folderCreatedAt() {
-        return disk.createdAt();
+        return disk.createdAt() + timesCopied;
     }
 
     @Override

@@ -17,9 +17,11 @@ final class Replay {
     private FilePosition end = FilePosition.NOWHERE;
     private long appendsInSegment;
     private long lineage;
+    private FileOrigin origin = FileOrigin.UNKNOWN;
 
     void enter(SegmentHead head) {
         lineage = head.lineage();
+        origin = head.origin();
         earlierEnds.add(head.previousEnd());
         segments.add(head.checkpoint().segment());
         logIndex.enter(head.checkpoint());
@@ -62,6 +64,11 @@ final class Replay {
     /** Whether the mark's history went on past this point. A folder of another lineage may have run elsewhere since. */
     boolean isBehind(Mark mark) {
         return lineage == mark.lineage() && !covers(mark);
+    }
+
+    /** Of the chain's last segment. */
+    FileOrigin origin() {
+        return origin;
     }
 
     List<Long> neededSegments() {

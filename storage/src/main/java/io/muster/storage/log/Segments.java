@@ -40,6 +40,7 @@ final class Segments {
     private final Deque<String> spares = new ArrayDeque<>();
     private @Nullable FrameWriter current;
     private FilePosition syncedEnd = FilePosition.NOWHERE;
+    private long timesCopied;
 
     Segments(
             Disk disk,
@@ -58,9 +59,15 @@ final class Segments {
     }
 
     /** Takes over the segments of earlier runs. */
-    void inherit(List<Long> segments, FilePosition end) {
+    void inherit(List<Long> segments, FilePosition end, long copies) {
         live.addAll(segments);
         syncedEnd = end;
+        timesCopied = copies;
+    }
+
+    /** See {@link FileOrigin}. */
+    long timesCopied() {
+        return timesCopied;
     }
 
     /** Names an earlier run's last segment, to be sealed when the next starts. */
@@ -73,11 +80,13 @@ final class Segments {
         String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
         var next = FrameWriter.begin(disk.open(scratch), Framing.randomNonZero(salts));
         Frame head = new Frame();
-        new SegmentHead(lineage, syncedEnd, checkpoint).encode(head.out);
+        FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
+        new SegmentHead(lineage, syncedEnd, checkpoint, origin).encode(head.out);
         next.write(head);
         next.sync();
         disk.rename(scratch, FileNames.segment(checkpoint.segment()));
         disk.syncDirectory();
+        disk.delete(FileNames.newest(checkpoint.segment() - 1));
         if (current != null) {
             // The seal only helps to notice a missing file, so it is not worth a sync.
             current.write(new Frame());

@@ -1,10 +1,13 @@
 package io.muster.storage.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.muster.storage.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,8 @@ import java.util.random.RandomGenerator;
  */
 public final class MemoryDisk implements Disk {
     /** A copy of the folder's files. The mark is no part of it, but its name is. */
-    public record Copy(NavigableMap<String, byte[]> files, Object markName, long createdAt) {}
+    public record Copy(
+            NavigableMap<String, byte[]> files, Object markName, long createdAt, Map<String, Long> fileTimes) {}
 
     private final RandomGenerator random;
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
@@ -33,6 +37,7 @@ public final class MemoryDisk implements Disk {
     private boolean failsNextSync;
     private int crashes;
     private long createdAt;
+    private long filesMade;
 
     public MemoryDisk(RandomGenerator random) {
         this.random = random;
@@ -65,21 +70,50 @@ public final class MemoryDisk implements Disk {
     public Copy copy() {
         var copied = new TreeMap<String, byte[]>();
         files.forEach((name, file) -> copied.put(name, file.contents()));
-        return new Copy(copied, markName, createdAt);
+        return new Copy(copied, markName, createdAt, fileTimes());
     }
 
     /** Like {@link #restore}, but from a snapshot of the whole disk, so that even the files' times are as they were. */
     public void restoreSnapshot(Copy copy) {
-        restore(copy);
+        restore(copy, copy.fileTimes());
         createdAt = copy.createdAt();
+    }
+
+    /**
+     * Like {@link #restore}, but as {@code rsync --delete} does it: files that equal their copies are left alone.
+     *
+     * @param overwrites whether the others are written over, and so keep their times too, or are replaced
+     */
+    public void restoreInPlace(Copy copy, boolean overwrites) {
+        long folderTime = createdAt;
+        Map<String, Long> kept = fileTimes();
+        kept.keySet()
+                .removeIf(name -> !overwrites
+                        && !Arrays.equals(
+                                requireNonNull(files.get(name)).contents(),
+                                copy.files().get(name)));
+        restore(copy, kept);
+        createdAt = folderTime;
     }
 
     /** Ends the process and puts a copy in the folder's place. The mark stays. */
     public void restore(Copy copy) {
+        restore(copy, Map.of());
+    }
+
+    private void restore(Copy copy, Map<String, Long> keptTimes) {
         wipe();
-        copy.files().forEach((name, contents) -> files.put(name, new MemoryFile(contents)));
+        copy.files()
+                .forEach((name, contents) ->
+                        files.put(name, new MemoryFile(contents, keptTimes.getOrDefault(name, ++filesMade))));
         durableFiles.putAll(files);
         markName = copy.markName();
+    }
+
+    private Map<String, Long> fileTimes() {
+        Map<String, Long> times = new TreeMap<>();
+        files.forEach((name, file) -> times.put(name, file.createdAt));
+        return times;
     }
 
     /** Ends the process and empties the folder. The mark stays, for any copy that comes back. */
@@ -139,6 +173,15 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public long createdAt(String name) throws IOException {
+        MemoryFile file = files.get(name);
+        if (file == null) {
+            throw new NoSuchFileException(name);
+        }
+        return file.createdAt;
+    }
+
+    @Override
     public List<String> list() {
         return List.copyOf(files.keySet());
     }
@@ -149,7 +192,7 @@ public final class MemoryDisk implements Disk {
         if (found != null) {
             return new MemoryHandle(found);
         }
-        var created = new MemoryFile(new byte[0]);
+        var created = new MemoryFile(new byte[0], ++filesMade);
         changeNames(names -> names.put(name, created));
         return new MemoryHandle(created);
     }

@@ -9,13 +9,16 @@ import java.util.random.RandomGenerator;
 final class MemoryFile {
     private record Range(int from, int to) {}
 
+    final long createdAt;
+
     private final List<Range> unsynced = new ArrayList<>();
     private byte[] cached;
     private byte[] durable;
     private int size;
     private int durableSize;
 
-    MemoryFile(byte[] contents) {
+    MemoryFile(byte[] contents, long createdAt) {
+        this.createdAt = createdAt;
         cached = contents.clone();
         durable = contents.clone();
         size = contents.length;

@@ -172,7 +172,10 @@ class DamageTest {
     private static void harmAFile(Machine machine) {
         var random = machine.random;
         MemoryDisk.Copy copy = machine.disk.copy();
-        String name = machine.disk.list().get(random.nextInt(copy.files().size()));
+        List<String> names = machine.disk.list().stream()
+                .filter(name -> copy.files().get(name).length > 0)
+                .toList();
+        String name = names.get(random.nextInt(names.size()));
         byte[] file = copy.files().get(name);
         int at = random.nextInt(file.length);
         switch (random.nextInt(4)) {

@@ -12,6 +12,7 @@ import io.muster.storage.Machine;
 import io.muster.storage.Model;
 import io.muster.storage.Store;
 import io.muster.storage.log.Change;
+import io.muster.storage.log.FileOrigin;
 import io.muster.storage.log.LogCheckpoint;
 import io.muster.storage.log.SegmentHead;
 import java.io.UncheckedIOException;
@@ -50,7 +51,8 @@ class FormatTest {
                         1,
                         place,
                         new LogCheckpoint(
-                                2, 1, false, new TreeMap<>(Map.of(-1, new byte[5])), new TreeMap<>(Map.of(0, place))))
+                                2, 1, false, new TreeMap<>(Map.of(-1, new byte[5])), new TreeMap<>(Map.of(0, place))),
+                        new FileOrigin(1, 2, 3))
                 .encode(out);
         new Change.Append(0, 1, 1, new byte[9]).encode(out);
         new Change.Save(0, new byte[3]).encode(out);

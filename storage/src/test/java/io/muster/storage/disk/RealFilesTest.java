@@ -69,6 +69,40 @@ class RealFilesTest {
         FileDisk.removeMark(copy);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @EnabledOnOs(OS.LINUX)
+    void aCopyThatIsPutBackBesideTheOriginalLockIsToldFromTheOriginal(boolean overwrites, @TempDir Path copy)
+            throws Exception {
+        long original = originSeenByARun();
+        for (String name : folder.toFile().list()) {
+            Files.copy(folder.resolve(name), copy.resolve(name));
+        }
+        assertThat(originSeenByARun()).isEqualTo(original);
+        Thread.sleep(20); // File times move in steps of a few milliseconds.
+
+        for (String name : folder.toFile().list()) {
+            if (!name.equals("lock") && !(overwrites && Files.exists(copy.resolve(name)))) {
+                Files.delete(folder.resolve(name));
+            }
+        }
+        for (String name : copy.toFile().list()) {
+            Files.write(folder.resolve(name), Files.readAllBytes(copy.resolve(name)));
+        }
+
+        long copied = originSeenByARun();
+        assertThat(copied).isNotEqualTo(original);
+        assertThat(originSeenByARun()).isEqualTo(copied);
+    }
+
+    private long originSeenByARun() throws Exception {
+        try (var run = new RealStore(folder, SMALL)) {
+            run.store.saveRecord(0, bytes("record"));
+            run.sync();
+            return run.store.folderCreatedAt();
+        }
+    }
+
     private static long createdAt(Path data) throws IOException {
         try (var disk = new FileDisk(data)) {
             return disk.createdAt();

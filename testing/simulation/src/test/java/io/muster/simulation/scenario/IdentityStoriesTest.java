@@ -1,6 +1,5 @@
 package io.muster.simulation.scenario;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are moved, copied, put back or prepared again. Each copy is on a machine of its own, with its own marks. */
 class IdentityStoriesTest extends Story {

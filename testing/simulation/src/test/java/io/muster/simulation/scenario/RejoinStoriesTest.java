@@ -15,6 +15,8 @@ import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who may start over. A, B and C hold the directory and one group, and B, C and D hold another. */
 class RejoinStoriesTest extends Story {
@@ -117,6 +119,25 @@ class RejoinStoriesTest extends Story {
         copies.forEach(Machine::abandon);
         all.forEach(Machine::comeOutOfRetirement);
         assertReturns(clientOf(a).call(GET), 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "true, true"})
+    void oldCopiesThatArePutBackOverEveryFolderServeNothing(boolean restartedSince, boolean overwrites) {
+        List<Machine> all = cluster.members();
+        add(1);
+        List<MemoryDisk.Copy> copies =
+                all.stream().map(machine -> machine.drive().disk().copy()).toList();
+        if (restartedSince) {
+            all.forEach(this::restart);
+        }
+        add(4);
+        all.forEach(Machine::cutPower);
+
+        all.forEach(machine -> machine.drive().disk().restoreInPlace(copies.get(machine.id()), overwrites));
+        all.forEach(Machine::start);
+
+        assertNoAnswerFor(10 * SECOND, send(GET));
     }
 
     @Test
