@@ -34,7 +34,10 @@ public final class SalvageReader {
     public boolean isForeign() {
         boolean neverUsed = scan.newestSegment() == 0 && scan.damage() == null;
         return neverUsed
-                && files.stream().anyMatch(name -> !FileNames.isScratch(name) && !NO_SIGN_OF_USE.contains(name));
+                && files.stream()
+                        .anyMatch(name -> !FileNames.isScratch(name)
+                                && !FileNames.isNewest(name)
+                                && !NO_SIGN_OF_USE.contains(name));
     }
 
     /** What is wrong with the log, if anything is. */
