@@ -18,14 +18,14 @@ public final class TypeJar implements Program {
 
     /** Throws {@link IllegalArgumentException}, saying why, if the jar cannot be deployed. */
     public TypeJar(byte[] jar) {
-        if (jar.length > MAX_BYTES) {
+        if (FieldHistory.startIn(jar) > MAX_BYTES) {
             throw new IllegalArgumentException("it is over the limit of " + MAX_BYTES + " bytes");
         }
         try {
             List<Class<?>> classes = new JarLoader(jar).loadAll();
             for (Class<?> face : classes) {
                 if (face.isAnnotationPresent(SharedType.class)) {
-                    add(Contract.of(face), classes);
+                    add(Contract.of(face), classes, FieldHistory.in(jar));
                 }
             }
         } catch (IllegalArgumentException e) {
@@ -55,7 +55,7 @@ public final class TypeJar implements Program {
     /** For each type, the names of the fields that it stores. */
     Map<String, List<String>> fields() {
         Map<String, List<String>> all = new TreeMap<>();
-        types.forEach((name, type) -> all.put(name, type.fieldNames()));
+        types.forEach((name, type) -> all.put(name, type.fields.names()));
         return all;
     }
 
@@ -79,7 +79,8 @@ public final class TypeJar implements Program {
         return new Run(Implementation.failure(method, trouble), state, false, System.nanoTime() - start);
     }
 
-    private void add(Contract contract, List<Class<?>> classes) throws ReflectiveOperationException {
+    private void add(Contract contract, List<Class<?>> classes, FieldHistory history)
+            throws ReflectiveOperationException {
         List<Class<?>> found = classes.stream()
                 .filter(type -> contract.face().isAssignableFrom(type) && !Modifier.isAbstract(type.getModifiers()))
                 .toList();
@@ -87,7 +88,8 @@ public final class TypeJar implements Program {
             throw new IllegalArgumentException(
                     "one class must implement " + contract.face().getName() + ", not " + found.size());
         }
-        if (types.put(contract.name(), new Implementation(contract, found.getFirst())) != null) {
+        if (types.put(contract.name(), new Implementation(contract, found.getFirst(), history.of(contract.name())))
+                != null) {
             throw new IllegalArgumentException("two of its types are called " + contract.name());
         }
     }

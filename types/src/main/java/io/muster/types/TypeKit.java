@@ -54,6 +54,7 @@ public final class TypeKit<T> {
             nodes.stream().map(node -> node.empty(0, Slots.COUNT)).toList();
     private final Map<Long, CompletableFuture<@Nullable Object>> unanswered = new HashMap<>();
     private long calls;
+    private byte @Nullable [] deployed;
 
     private TypeKit(Class<T> type) {
         this.type = type;
@@ -83,7 +84,13 @@ public final class TypeKit<T> {
     /** Deploys a new version over the object as it stands. */
     public void deploy(Path jarOrFolder) {
         byte[] jar = read(jarOrFolder);
-        resultOf(send(Operation.RANGE_TYPE, "deploy", calls + 1, jar, PROCESS.methodsOf(jar)));
+        Map<String, ?> methods = PROCESS.methodsOf(jar);
+        NewVersion next = new NewVersion(PROCESS, jar, calls + 1);
+        if (deployed != null) {
+            next.replace(contract.name(), deployed);
+        }
+        deployed = next.jar();
+        resultOf(send(Operation.RANGE_TYPE, "deploy", calls + 1, deployed, methods));
     }
 
     /** The object behind its interface. A call that has to wait throws: make it through {@link #callAsync}. */

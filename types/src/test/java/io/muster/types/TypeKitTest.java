@@ -219,4 +219,84 @@ class TypeKitTest {
         probe.poke(3);
         assertThat(probe.poke(4)).isEqualTo(923);
     }
+
+    @Test
+    void aWriteThatEqualsTheInitialValueOutlivesANewInitialValue() throws IOException {
+        String body = "long limit = %d; public long poke(long n) { long old = limit; limit = n; return old; }";
+        TypeKit<Probe> kit = TypeKit.of(Probe.class, jar(body.formatted(10)));
+        kit.proxy().poke(10);
+        kit.deploy(jar(body.formatted(20)));
+        assertThat(kit.proxy().poke(0)).isEqualTo(10);
+    }
+
+    @Test
+    void aFieldThatIsDroppedAndAddedAgainStartsAfreshOnce() throws IOException {
+        Path with = jar("""
+            record Note(long id, Long extra) {}
+            long bonus = 1;
+            Map<String, Note> notes = new TreeMap<>();
+            public long poke(long n) {
+                Note old = notes.put("a", new Note(1, n));
+                return (count += 100) + (bonus += n) + (old == null || old.extra() == null ? 0 : 1000);
+            }
+            """);
+        TypeKit<Probe> kit = TypeKit.of(Probe.class, with);
+        assertThat(kit.proxy().poke(7)).isEqualTo(108);
+        kit.deploy(jar("record Note(long id) {} Map<String, Note> notes;" + ADDS));
+        kit.deploy(with);
+        assertThat(kit.proxy().poke(2)).isEqualTo(203);
+        kit.deploy(with);
+        assertThat(kit.proxy().poke(2)).isEqualTo(1305);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+    Set<Long> f = new TreeSet<>();                                         | f                                      | 1
+    Queue<Long> f = new PriorityQueue<>();                                 | f                                      | 1
+    Queue<Long> f = new PriorityQueue<>(Comparator.comparing(x -> x % 5)); | f                                      | 5
+    Set<Long> f = new TreeSet<>(Comparator.comparing(x -> x % 9));         | f                                      | 9
+    Set<Long> f;                                                           | (f = f == null ? new TreeSet<>() : f) | 1
+    Map<String, Queue<Long>> f = new HashMap<>(); | f.computeIfAbsent("a", k -> new PriorityQueue<>(Comparator.reverseOrder())) | 9
+    record Box(Set<Long> all) {} Box f = new Box(new TreeSet<>());         | f.all()                                | 1
+    Map<Long, Boolean> f = new TreeMap<>(Comparator.comparing(x -> -x));   | keys(f, n)                             | 9
+    List<Map<Long, Boolean>> f = List.of(new TreeMap<>(Collections.reverseOrder())); | keys(f.get(0), n)            | 9
+    """)
+    void aSortedFieldKeepsItsOrder(String field, String items, long first) throws IOException {
+        Probe probe = TypeKit.of(Probe.class, jar(field + """
+            Collection<Long> keys(Map<Long, Boolean> map, long n) { map.put(n, true); return new ArrayList<>(map.keySet()); }
+            public long poke(long n) { Collection<Long> items = ITEMS; items.add(n); return items.iterator().next(); }
+            """.replace("ITEMS", items)))
+                .proxy();
+        LongStream.of(3, 9, 1, 5).forEach(probe::poke);
+        assertThat(probe.poke(4)).isEqualTo(first);
+    }
+
+    @Test
+    void anOrderThatCannotBeStoredFailsItsCall() throws IOException {
+        Probe probe = TypeKit.of(Probe.class, jar("""
+            Set<Long> best;
+            public long poke(long n) { best = new TreeSet<>(Comparator.comparing(x -> -x)); return 0; }
+            """)).proxy();
+        assertThatThrownBy(() -> probe.poke(1)).hasMessageContaining("Code.best: a comparator cannot be stored");
+    }
+
+    @Test
+    void aSetWithNoOrderOfItsOwnIsReturnedAndStoredAlikeByEveryJvm() throws IOException {
+        byte[] jar = Jars.of(scratch, """
+            @SharedType("probe") interface Face { Set<String> all(); }
+            class Code implements Face {
+                enum Tone { A, B, C, D, E, F, G }
+                record Pair(Tone tone) {}
+                Set<Pair> pairs = new HashSet<>();
+                public Set<String> all() {
+                    Arrays.stream(Tone.values()).map(Pair::new).forEach(pairs::add);
+                    return Set.copyOf(Arrays.asList("q w e r t y u i o p".split(" ")));
+                }
+            }
+            """);
+        Program.Run one = new TypeJar(jar).run("probe", Program.BLANK, "all", new ByteReader(new byte[0]));
+        Program.Run other = new TypeJar(jar).run("probe", Program.BLANK, "all", new ByteReader(new byte[0]));
+        assertThat(one.result()).isEqualTo(Values.result(List.of("e i o p q r t u w y".split(" "))));
+        assertThat(one.state()).isNotEmpty().isEqualTo(other.state());
+    }
 }

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,8 +55,32 @@ public final class Conversion {
         this.decode = decode;
     }
 
+    /** Where a value lies. {@code forgotten} is null unless that is in a stored field. */
+    private record Place(int depth, String path, @Nullable Predicate<String> forgotten) {
+        Place inside(String step) {
+            return new Place(depth + 1, path + step, forgotten);
+        }
+
+        boolean isStored() {
+            return forgotten != null;
+        }
+
+        boolean isForgotten() {
+            return forgotten != null && forgotten.test(path);
+        }
+    }
+
     public static Conversion of(Type type) {
-        return of(type, 0);
+        return of(type, new Place(0, "", null));
+    }
+
+    /**
+     * For a stored field, whose sorted collections keep their {@link Order}.
+     *
+     * @param forgotten asked at each reading whether a record's component, such as {@code point.x}, counts as absent
+     */
+    public static Conversion ofField(Type type, String name, Predicate<String> forgotten) {
+        return of(type, new Place(0, name, forgotten));
     }
 
     public @Nullable Object toValue(@Nullable Object object) {
@@ -69,21 +94,23 @@ public final class Conversion {
         return value == null ? null : decode.apply(value);
     }
 
-    private static Conversion of(Type type, int depth) {
-        if (depth > Limits.MAX_NESTING) {
+    private static Conversion of(Type type, Place place) {
+        if (place.depth > Limits.MAX_NESTING) {
             throw new IllegalArgumentException(type.getTypeName() + " contains itself, or is nested too deep");
         }
         if (type instanceof ParameterizedType generic) {
             Class<?> raw = (Class<?>) generic.getRawType();
             Type[] parameters = generic.getActualTypeArguments();
             if (parameters.length == 1) {
-                return ofCollection(raw, of(parameters[0], depth + 1));
+                Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
+                return place.isStored() ? collection.keepingOrder(false) : collection;
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
-                return ofMap(raw, parameters[0], of(parameters[1], depth + 1));
+                Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
+                return place.isStored() ? map.keepingOrder(true) : map;
             }
         } else if (type instanceof Class<?> plain) {
-            return plain.isRecord() ? ofRecord(plain, depth) : ofSimple(plain);
+            return plain.isRecord() ? ofRecord(plain, place) : ofSimple(plain);
         }
         throw unsupported(type);
     }
@@ -129,8 +156,37 @@ public final class Conversion {
                 .orElseThrow(() -> unsupported(type));
         return new Conversion(
                 type,
-                items -> ((Collection<?>) items).stream().map(element::toValue).toList(),
+                items -> Order.valuesOf((Collection<?>) items, element::toValue),
                 value -> elements(value).map(element::fromValue).collect(Collectors.toCollection(empty)));
+    }
+
+    /** A sorted collection is stored in a map under its order's name, and a reversed map in a list after that name. */
+    private Conversion keepingOrder(boolean isMap) {
+        Function<Object, Object> marking = container -> {
+            Order order = Order.of(container);
+            Object plain = encode.apply(container);
+            if (order == null || (isMap && order.comparator() == null)) {
+                return plain;
+            }
+            return isMap ? List.of(order.name(), plain) : Map.of(order.name(), plain);
+        };
+        return new Conversion(declared, marking, value -> {
+            if (isMap && value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name) {
+                return inOrder(name, pair.get(1));
+            } else if (!isMap && value instanceof Map<?, ?> marked && marked.size() == 1) {
+                Map.Entry<?, ?> only = marked.entrySet().iterator().next();
+                return inOrder((String) only.getKey(), only.getValue());
+            }
+            return decode.apply(value);
+        });
+    }
+
+    /** A later version may declare a type, such as a list, that has no such order. */
+    private Object inOrder(String name, Object value) {
+        Order order = Order.named(name);
+        Object plain = decode.apply(value);
+        Object sorted = order.fill(plain);
+        return declared.isInstance(sorted) ? sorted : plain;
     }
 
     /** The command line and Python send a list of numbers as a vector. */
@@ -167,12 +223,14 @@ public final class Conversion {
         return converted;
     }
 
-    private static Conversion ofRecord(Class<?> type, int depth) {
+    private static Conversion ofRecord(Class<?> type, Place place) {
         RecordComponent[] components = type.getRecordComponents();
         Conversion[] conversions = new Conversion[components.length];
         Method[] accessors = new Method[components.length];
+        Place[] places = new Place[components.length];
         for (int i = 0; i < components.length; i++) {
-            conversions[i] = of(components[i].getGenericType(), depth + 1);
+            places[i] = place.inside("." + components[i].getName());
+            conversions[i] = of(components[i].getGenericType(), places[i]);
             accessors[i] = components[i].getAccessor();
             accessors[i].setAccessible(true);
         }
@@ -191,7 +249,8 @@ public final class Conversion {
             Map<?, ?> map = expect(Map.class, value);
             @Nullable Object[] arguments = new Object[components.length];
             for (int i = 0; i < components.length; i++) {
-                arguments[i] = conversions[i].fromValue(map.get(components[i].getName()), components[i].getName());
+                String name = components[i].getName();
+                arguments[i] = conversions[i].fromValue(places[i].isForgotten() ? null : map.get(name), name);
             }
             return reflect(() -> constructor.newInstance(arguments));
         });

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A group's deployed types. Every change can be repeated, and can come late. */
 final class Deployments {
@@ -44,8 +45,12 @@ final class Deployments {
         return types.stored().get(name) instanceof UserType type ? type.jar() : new byte[0];
     }
 
-    /** Installs all the types of a jar, or throws {@link Refusal}. */
-    void deploy(long version, byte[] jar, Map<?, ?> methodsByType, LogRules rules) {
+    /**
+     * Installs all the types of a jar, or throws {@link Refusal}.
+     *
+     * @param replaced for the group that puts deploys in order: the version that each type must have, or 0 for none
+     */
+    void deploy(long version, byte[] jar, Map<?, ?> methodsByType, @Nullable Map<?, ?> replaced, LogRules rules) {
         Map<String, UserType> offered = new TreeMap<>();
         methodsByType.forEach((key, listed) -> {
             String name = String.valueOf(key);
@@ -62,6 +67,9 @@ final class Deployments {
             }
             offered.put(name, UserType.of(name, version, jar, methods));
         });
+        if (replaced != null) {
+            offered.values().forEach(type -> requireSuccessor(type, replaced.get(type.name())));
+        }
         Map<String, StoredType> after = new TreeMap<>(types.stored());
         after.putAll(offered);
         if (after.size() > MAX_TYPES
@@ -72,6 +80,14 @@ final class Deployments {
                             + " bytes of jars, counted once for each type");
         }
         offered.values().forEach(types::install);
+    }
+
+    private void requireSuccessor(UserType offered, @Nullable Object replacedVersion) {
+        UserType present = (UserType) types.stored().get(offered.name());
+        boolean repeats = present != null && present.version() == offered.version() && present.hash() == offered.hash();
+        if (!repeats && !Long.valueOf(present == null ? 0 : present.version()).equals(replacedVersion)) {
+            throw new Refusal(Status.FAILED, "another deploy of '" + offered.name() + "' came first");
+        }
     }
 
     void fence(String name, long version, String method) {

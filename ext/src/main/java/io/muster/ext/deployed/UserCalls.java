@@ -128,7 +128,7 @@ public class UserCalls implements CallHook {
     }
 
     /**
-     * The methods are {@code types} (a read), {@code deploy VERSION JAR METHODS}, where METHODS maps each type to a map of
+     * The methods are {@code types} (a read), {@code deploy VERSION JAR METHODS [REPLACED]}, where METHODS maps each type to a map of
      * its methods' kinds, and {@code $fence TYPE VERSION METHOD}.
      */
     @Override
@@ -146,7 +146,12 @@ public class UserCalls implements CallHook {
         }
         switch (method) {
             case "deploy" ->
-                deployments.deploy(next(in, Long.class), next(in, byte[].class), next(in, Map.class), host.rules());
+                deployments.deploy(
+                        next(in, Long.class),
+                        next(in, byte[].class),
+                        next(in, Map.class),
+                        in.hasMore() && host.rules().refusesOvertakenDeploys() ? next(in, Map.class) : null,
+                        host.rules());
             case "$fence" -> deployments.fence(next(in, String.class), next(in, Long.class), next(in, String.class));
             default -> {
                 return false;
@@ -262,7 +267,9 @@ public class UserCalls implements CallHook {
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
                 if (outcome.fits(object, code)) {
-                    check(outcome, object, code);
+                    if (host.rules().hasCheckableOutcomes()) {
+                        check(outcome, object, code);
+                    }
                     NamespaceState space = namespaces.change(address.generation);
                     host.change(space, address.key(), stored, replies, context -> object.apply(outcome, context));
                     if (object.isBlank()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.ext.Extensions;
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
@@ -227,5 +228,28 @@ class DeployedTypesTest {
         assertThat(tags.stream().map(primary::answer)).containsExactly(null, Status.FULL, Status.FULL);
         assertThat(primary.answer(add)).isEqualTo(5L);
         assertThat(primary.state.view().bytes()).isLessThan(150_000);
+    }
+
+    @Test
+    void ofTwoDeploysThatWouldReplaceOneVersionTheSecondIsRefused() {
+        deploy(1);
+        for (int jar : List.of(2, 2)) {
+            assertThat(range("deploy", 2, new byte[] {(byte) jar}, METHODS, Map.of("pot", 1)))
+                    .isInstanceOf(Map.class);
+        }
+        assertThat(range("deploy", 2, new byte[] {3}, METHODS, Map.of("pot", 1)))
+                .isEqualTo(Status.FAILED);
+        assertThat(range("deploy", 7, new byte[] {3}, METHODS, Map.of("pot", 1)))
+                .isEqualTo(Status.FAILED);
+        assertThat(range("deploy", 3, new byte[] {3}, METHODS, Map.of("pot", 2)))
+                .isInstanceOf(Map.class);
+    }
+
+    @Test
+    void anEarlierReleasesOutcomeIsNotHeldAgainstThisOne() {
+        deploy(1);
+        primary.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        assertThat(call(Caller.generated(1, 1).call("pot", "p", "dice"))).isEqualTo(1L);
+        assertThat(states.takeDivergences()).isEmpty();
     }
 }

@@ -172,4 +172,14 @@ public enum LogRules {
     public boolean keepsLapsedClients() {
         return isSince(4);
     }
+
+    /** Before, a deploy that another had overtaken was dropped without a word. */
+    public boolean refusesOvertakenDeploys() {
+        return isSince(4);
+    }
+
+    /** Older outcomes came from a release that stored fields otherwise, so running them again would seem to differ. */
+    public boolean hasCheckableOutcomes() {
+        return isSince(4);
+    }
 }

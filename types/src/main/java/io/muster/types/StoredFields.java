@@ -1,0 +1,178 @@
+package io.muster.types;
+
+import io.muster.client.types.Conversion;
+import io.muster.client.types.Order;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the fields of a deployed class into an object's state and back. A state is each field's name and value, and then
+ * the last version that had added a field when it was written, if any had.
+ */
+final class StoredFields {
+    private record StoredField(Field field, Conversion conversion) {}
+
+    private final Map<String, StoredField> fields = new TreeMap<>();
+    private final Map<String, Long> addedIn;
+    private final long lastAddedIn;
+
+    /** Of the state that is being read. */
+    private long knewThrough;
+
+    StoredFields(Class<?> type, Map<String, Long> addedIn) {
+        this.addedIn = addedIn;
+        lastAddedIn = addedIn.values().stream().max(Long::compare).orElse(0L);
+        for (Class<?> level = type; level != Object.class; level = level.getSuperclass()) {
+            Arrays.stream(level.getDeclaredFields())
+                    .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
+                    .forEach(this::add);
+        }
+    }
+
+    /** The components of records are stored by name too, and are listed as in {@code point.x}. */
+    List<String> names() {
+        List<String> names = new ArrayList<>();
+        fields.forEach((name, stored) -> {
+            names.add(name);
+            addComponents(name, stored.field().getGenericType(), names);
+        });
+        return names;
+    }
+
+    private static void addComponents(String path, Type type, List<String> names) {
+        if (type instanceof ParameterizedType container) {
+            Type[] parameters = container.getActualTypeArguments();
+            addComponents(path, parameters[parameters.length - 1], names);
+        } else if (type instanceof Class<?> record && record.isRecord()) {
+            for (RecordComponent component : record.getRecordComponents()) {
+                String name = path + "." + component.getName();
+                names.add(name);
+                addComponents(name, component.getGenericType(), names);
+            }
+        }
+    }
+
+    /**
+     * Gives a new instance the stored values, by name. A field that the state lacks keeps its initial value, and one that
+     * the class lacks is dropped.
+     */
+    Instance restore(Object constructed, byte[] state) throws IllegalAccessException {
+        Map<String, @Nullable Object> values = new TreeMap<>();
+        ByteReader in = new ByteReader(state);
+        while (in.hasMore() && in.bool()) {
+            values.put(in.text(), Values.read(in));
+        }
+        knewThrough = in.hasMore() ? in.varint() : 0;
+        values.keySet().removeIf(name -> !fields.containsKey(name) || isForgotten(name));
+        return new Instance(constructed, values);
+    }
+
+    /** Whether what the state has under this name is of an earlier field, which was dropped. */
+    private boolean isForgotten(String path) {
+        return addedIn.getOrDefault(path, 0L) > knewThrough;
+    }
+
+    /** An instance for one call. A field whose initial value is sorted takes that order, which may be the class's own code. */
+    final class Instance {
+        final Object object;
+
+        private final Map<Field, Order> initialOrders = new LinkedHashMap<>();
+
+        private Instance(Object object, Map<String, @Nullable Object> values) throws IllegalAccessException {
+            this.object = object;
+            for (StoredField stored : fields.values()) {
+                Order order = Order.of(stored.field.get(object));
+                if (order != null) {
+                    initialOrders.put(stored.field, order);
+                }
+                if (values.containsKey(stored.field.getName())) {
+                    set(stored, values.get(stored.field.getName()));
+                }
+            }
+            // Last, since a comparator may read other fields.
+            for (Map.Entry<Field, Order> initial : initialOrders.entrySet()) {
+                Object value = initial.getKey().get(object);
+                boolean keepsOwn = initial.getValue().comparator() == null && Order.of(value) != null;
+                if (value != null
+                        && !keepsOwn
+                        && values.containsKey(initial.getKey().getName())) {
+                    initial.getKey().set(object, initial.getValue().fill(value));
+                }
+            }
+        }
+
+        private void set(StoredField stored, @Nullable Object value) throws IllegalAccessException {
+            try {
+                stored.field.set(object, stored.conversion.fromValue(value, stored.field.getName()));
+            } catch (IllegalArgumentException e) {
+                throw new Refusal(
+                        Status.FAILED, "the stored object does not fit this version's field " + e.getMessage());
+            }
+        }
+
+        byte[] save() throws IllegalAccessException {
+            ByteWriter out = new ByteWriter();
+            for (StoredField stored : fields.values()) {
+                try {
+                    Values.write(
+                            out.bool(true).text(stored.field.getName()),
+                            stored.conversion.toValue(toStore(stored.field)));
+                } catch (IllegalArgumentException e) {
+                    throw blame(stored.field, e);
+                }
+            }
+            out.bool(false);
+            return (lastAddedIn == 0 ? out : out.varint(lastAddedIn)).toArray();
+        }
+
+        /** The initial order is left out, as the constructor gives it again. */
+        private @Nullable Object toStore(Field field) throws IllegalAccessException {
+            Object value = field.get(object);
+            Order order = Order.of(value);
+            Order initial = initialOrders.get(field);
+            if (order == null || initial == null) {
+                return value;
+            } else if (order.equals(initial)) {
+                return value instanceof Map<?, ?> map
+                        ? new LinkedHashMap<>(map)
+                        : new ArrayList<>((Collection<?>) value);
+            } else if (initial.comparator() != null) {
+                throw new IllegalArgumentException("it must keep the comparator of its initial value");
+            }
+            return value;
+        }
+    }
+
+    private void add(Field field) {
+        try {
+            field.setAccessible(true);
+            Conversion conversion = Conversion.ofField(field.getGenericType(), field.getName(), this::isForgotten);
+            if (fields.put(field.getName(), new StoredField(field, conversion)) != null) {
+                throw new IllegalArgumentException("a subclass has a field of the same name");
+            }
+        } catch (IllegalArgumentException e) {
+            throw blame(field, e);
+        }
+    }
+
+    private static IllegalArgumentException blame(Field field, IllegalArgumentException cause) {
+        return new IllegalArgumentException(
+                field.getDeclaringClass().getName() + "." + field.getName() + ": " + cause.getMessage(), cause);
+    }
+}
