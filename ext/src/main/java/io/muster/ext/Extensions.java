@@ -85,4 +85,14 @@ public final class Extensions implements Extension {
     public List<Divergence> takeDivergences() {
         return programs.takeDivergences();
     }
+
+    @Override
+    public @Nullable String codeOutage() {
+        return programs.outage();
+    }
+
+    @Override
+    public void tryCodeAgain() {
+        programs.tryAgain();
+    }
 }

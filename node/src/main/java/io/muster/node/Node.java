@@ -89,6 +89,7 @@ public final class Node {
     private final RelayNode home;
     private final SystemCalls systemCalls;
     private final Fencing fencing;
+    private final CodeOutage codeOutage;
     private final FloorSweep floorSweep;
     private final PressureWatch pressureWatch;
     private final Housekeeper housekeeper;
@@ -159,6 +160,7 @@ public final class Node {
         reminders = new Reminders(ownRelay.taskPort(), groups::reminders);
         pressureWatch = new PressureWatch(settings.stateBytes(), condition, relayBudget);
         fencing = new Fencing(outside.states(), systemCalls);
+        codeOutage = new CodeOutage(outside.states());
         floorSweep = new FloorSweep(groups, systemCalls, settings.stateBytes());
         groups.load(contents);
         downtime = new Downtime(outside.store(), contents, clock, outside.wallClockMillis());
@@ -347,7 +349,8 @@ public final class Node {
                 outside.store().writtenBytes(),
                 groups.digestsCompared(),
                 groups.digestMismatches(),
-                outside.store().outvotedCopies());
+                outside.store().outvotedCopies(),
+                Objects.requireNonNullElse(outside.states().codeOutage(), ""));
     }
 
     /** This node's replicas, for looking at. */
@@ -364,6 +367,7 @@ public final class Node {
         downtime.tick();
         epochs.tick(now, readiness.hasStopped());
         fencing.tick();
+        codeOutage.tick(now);
         floorSweep.tick(now, condition.stateBytes());
         batchRecovery.tick(now);
         reminders.tick(now);

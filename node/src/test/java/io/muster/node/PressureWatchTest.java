@@ -62,7 +62,8 @@ class PressureWatchTest {
                 0,
                 0,
                 0,
-                List.of());
+                List.of(),
+                "");
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }
 }

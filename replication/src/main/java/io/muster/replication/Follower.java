@@ -110,7 +110,7 @@ final class Follower {
         if (!host.isFitToLead() || host.isCatchingUp() || host.isRefused()) {
             return Fitness.UNFIT;
         }
-        return host.isDiskSlow() ? Fitness.SLOW : Fitness.FIT;
+        return host.isDiskSlow() || host.isImpaired() ? Fitness.SLOW : Fitness.FIT;
     }
 
     private void send(boolean accepted, long index, boolean urgent) {

@@ -73,6 +73,11 @@ public interface ReplicaHost {
     /** Whether syncs have lately been slow. The replica is then handed the lead only for want of a better one. */
     boolean isDiskSlow();
 
+    /** Whether there are calls that only another primary could run. It too is then handed the lead only for want of a better one. */
+    default boolean isImpaired() {
+        return false;
+    }
+
     /** Where the group is meant to be. A replica that all its peers have left behind asks there. */
     List<Integer> plannedNodes();
 

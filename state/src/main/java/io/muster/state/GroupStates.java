@@ -14,6 +14,7 @@ import io.muster.state.snapshot.SnapshotRestorer;
 import io.muster.state.types.TypeTable;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes and restores group states. Every replica of a group must use the same types and forgetting time. */
 public final class GroupStates implements GroupState.Factory {
@@ -61,5 +62,15 @@ public final class GroupStates implements GroupState.Factory {
                 new TypeTable(types, extension::readType),
                 new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
                 extension);
+    }
+
+    @Override
+    public @Nullable String codeOutage() {
+        return extension.codeOutage();
+    }
+
+    @Override
+    public void tryCodeAgain() {
+        extension.tryCodeAgain();
     }
 }

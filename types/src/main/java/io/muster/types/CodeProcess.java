@@ -65,9 +65,18 @@ public final class CodeProcess implements AutoCloseable {
         T make() throws Ended;
     }
 
+    private final Path java;
     private @Nullable Child child;
     private long lastId;
     private volatile @Nullable ByteWriter unanswered;
+
+    public CodeProcess() {
+        this(Path.of(System.getProperty("java.home"), "bin", "java"));
+    }
+
+    CodeProcess(Path java) {
+        this.java = java;
+    }
 
     /** For each type in the jar, what its methods do. Throws {@link IllegalArgumentException} if it is refused. */
     public Map<String, ?> methodsOf(byte[] jar) {
@@ -84,6 +93,8 @@ public final class CodeProcess implements AutoCloseable {
             return retryingOnce(() -> install(kind, 0, jar));
         } catch (Ended e) {
             throw new IllegalArgumentException("loading it " + e.getMessage(), e);
+        } catch (Program.Unavailable e) {
+            throw new IllegalStateException(e.getMessage(), e);
         }
     }
 
@@ -165,8 +176,10 @@ public final class CodeProcess implements AutoCloseable {
     }
 
     private ByteReader exchange(ByteWriter request) throws Ended {
-        Child running = child == null ? start() : child;
-        child = running;
+        if (child == null) {
+            start();
+        }
+        Child running = Objects.requireNonNull(child);
         unanswered = request;
         try {
             running.pipe.send(request);
@@ -184,9 +197,10 @@ public final class CodeProcess implements AutoCloseable {
         }
     }
 
-    private Child start() throws Ended {
+    /** A process that does not greet has failed before any deployed code could be the cause. */
+    private void start() {
         List<String> command = new ArrayList<>(JVM_FLAGS);
-        command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addFirst(java.toString());
         command.addAll(List.of("-cp", classPath(), CodeRunner.class.getName()));
         ProcessBuilder builder = new ProcessBuilder(command);
         // Only the encoding of file names is kept, for the class path. The rest may hold secrets and JVM flags.
@@ -195,9 +209,12 @@ public final class CodeProcess implements AutoCloseable {
             Process process = builder.start();
             Thread.ofPlatform().name("code-watchdog").daemon().start(() -> watch(process));
             Thread.ofPlatform().name("code-errors").daemon().start(() -> passOnErrors(process));
-            return new Child(process, new Pipe(process.getInputStream(), process.getOutputStream()));
+            child = new Child(process, new Pipe(process.getInputStream(), process.getOutputStream()));
+            exchange(new ByteWriter().u8(Pipe.GREET));
         } catch (IOException e) {
-            throw new Ended("found no process to run in: " + e.getMessage(), false);
+            throw new Program.Unavailable("the JVM for deployed code does not start: " + e.getMessage());
+        } catch (Ended e) {
+            throw new Program.Unavailable("the JVM for deployed code ends as it starts");
         }
     }
 

@@ -61,6 +61,9 @@ public final class CodeRunner {
 
     private ByteWriter answer(ByteReader request) {
         int kind = request.u8();
+        if (kind == Pipe.GREET) {
+            return new ByteWriter();
+        }
         boolean loads = kind != Pipe.RUN;
         work = new Work(loads ? CPU_PER_LOAD : CPU_PER_RUN);
         ByteWriter reply = new ByteWriter();

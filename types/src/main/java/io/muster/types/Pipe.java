@@ -24,6 +24,9 @@ final class Pipe {
     /** As {@link #LOAD}, but the reply has each type's fields. */
     static final int FIELDS = 2;
 
+    /** The first request, whose empty reply shows that the process works. */
+    static final int GREET = 3;
+
     private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     /** Waking a process costs several times what a small call does, so the next message is awaited actively at first. */

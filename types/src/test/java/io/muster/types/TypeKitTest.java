@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -298,5 +299,28 @@ class TypeKitTest {
         Program.Run other = new TypeJar(jar).run("probe", Program.BLANK, "all", new ByteReader(new byte[0]));
         assertThat(one.result()).isEqualTo(Values.result(List.of("e i o p q r t u w y".split(" "))));
         assertThat(one.state()).isNotEmpty().isEqualTo(other.state());
+    }
+
+    @Test
+    void aJvmThatDoesNotStartIsNoFaultOfTheCall() throws IOException {
+        byte[] jar = Jars.probe(scratch, ADDS);
+        Path java = scratch.resolve("java");
+        try (CodeProcess process = new CodeProcess(java)) {
+            Program program = process.load(jar);
+            Supplier<Program.Run> peek = () -> program.run("probe", Program.BLANK, "peek", new ByteReader(new byte[0]));
+            assertThatThrownBy(peek::get)
+                    .isInstanceOf(Program.Unavailable.class)
+                    .hasMessageContaining("does not start");
+
+            Path tools = Path.of(System.getProperty("java.home"), "bin");
+            Files.createSymbolicLink(java, tools.resolve("jar")); // It refuses the JVM's flags.
+            assertThatThrownBy(peek::get)
+                    .isInstanceOf(Program.Unavailable.class)
+                    .hasMessageContaining("ends as it starts");
+
+            Files.delete(java);
+            Files.createSymbolicLink(java, tools.resolve("java"));
+            assertThat(peek.get().result()).isEqualTo(Values.result(0L));
+        }
     }
 }

@@ -38,6 +38,14 @@ public record OutcomeCheck(String type, byte[] before, List<Call> calls, byte[] 
     }
 
     public Verdict run(Program program) {
+        try {
+            return runCalls(program);
+        } catch (Program.Unavailable _) {
+            return new Verdict(null, 0);
+        }
+    }
+
+    private Verdict runCalls(Program program) {
         long nanos = 0;
         byte[] own = before;
         String changer = null;

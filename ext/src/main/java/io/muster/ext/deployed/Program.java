@@ -19,7 +19,16 @@ public interface Program {
      */
     record Run(byte @Nullable [] result, byte[] state, boolean repeatable, long nanos) {}
 
-    /** Never throws. */
+    /** This node cannot run any code just now, which says nothing about the call. */
+    final class Unavailable extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        public Unavailable(String why) {
+            super(why);
+        }
+    }
+
+    /** Throws nothing but {@link Unavailable}. */
     Run run(String type, byte[] state, String method, ByteReader arguments);
 
     /** A program that fails every call. */

@@ -45,6 +45,8 @@ public class UserCalls implements CallHook {
     private static final long CHARGES = -1;
 
     private static final byte[] BUSY = Status.LATER.result("too many calls of deployed types are under way");
+    private static final byte[] UNAVAILABLE =
+            Status.LATER.result("the primary cannot run deployed code: see `muster status`");
 
     private record Address(long generation, Bytes name) {
         long key() {
@@ -66,11 +68,16 @@ public class UserCalls implements CallHook {
         long make(Programs programs, long maxCharge) {
             long nanos = 0;
             while (!makers.isEmpty() && wanted == 0 && nanos < NANOS_PER_ENTRY && outcomes.size() < BYTES_PER_ENTRY) {
-                Map.Entry<Address, OutcomeMaker> next = makers.pollFirstEntry();
-                OutcomeMaker maker = next.getValue();
-                maker.make(programs, NANOS_PER_ENTRY, BYTES_PER_ENTRY, maxCharge - charge)
-                        .write(outcomes.varint(next.getKey().generation)
-                                .blob(next.getKey().name.array()));
+                Address address = makers.firstEntry().getKey();
+                OutcomeMaker maker = makers.firstEntry().getValue();
+                UserOutcome outcome;
+                try {
+                    outcome = maker.make(programs, NANOS_PER_ENTRY, BYTES_PER_ENTRY, maxCharge - charge);
+                } catch (Program.Unavailable _) {
+                    break; // The calls wait for this node to recover, or for another primary.
+                }
+                makers.pollFirstEntry();
+                outcome.write(outcomes.varint(address.generation).blob(address.name.array()));
                 nanos += maker.nanos();
                 charge += maker.charge();
                 wanted = maker.wanted();
@@ -179,15 +186,21 @@ public class UserCalls implements CallHook {
                 call.bytes(), call.argumentsOffset(), call.argumentsOffset() + call.argumentsLength());
         int origin = envelope.origin();
         long tag = envelope.tag();
-        boolean taken = programs.thread.offer("reads of " + code.name(), state.length + arguments.length, () -> {
-            Program.Run run = programs.of(code).run(code.name(), state, method, new ByteReader(arguments));
-            byte[] result = Objects.requireNonNullElseGet(
-                    run.result(), () -> Status.FAILED.result("'" + method + "' only reads, so it cannot wait"));
-            programs.thread.onNodeThread(() -> replies.send(origin, tag, result));
-            return run.nanos();
-        });
+        boolean taken = programs.outage() == null
+                && programs.thread.offer("reads of " + code.name(), state.length + arguments.length, () -> {
+                    Program.Run run;
+                    try {
+                        run = programs.of(code).run(code.name(), state, method, new ByteReader(arguments));
+                    } catch (Program.Unavailable _) {
+                        run = new Program.Run(UNAVAILABLE, state, false, 0);
+                    }
+                    byte[] result = Objects.requireNonNullElseGet(
+                            run.result(), () -> Status.FAILED.result("'" + method + "' only reads, so it cannot wait"));
+                    programs.thread.onNodeThread(() -> replies.send(origin, tag, result));
+                    return run.nanos();
+                });
         if (!taken) {
-            envelope.answer(BUSY, replies);
+            envelope.answer(programs.outage() == null ? BUSY : UNAVAILABLE, replies);
         }
     }
 
@@ -210,7 +223,7 @@ public class UserCalls implements CallHook {
         } else if (term != primaryTerm) {
             findWhatIsDue(primaryTerm);
         }
-        if (draft == null && !awaitsCharges && !due.isEmpty()) {
+        if (draft == null && !awaitsCharges && !due.isEmpty() && programs.outage() == null) {
             draft = beginDraft(room, whenReady);
         }
         if (draft == null || !draft.done) {
@@ -223,7 +236,7 @@ public class UserCalls implements CallHook {
         }
         awaitsCharges = draft.hasCharges();
         draft = null;
-        return outcomes;
+        return outcomes.length == 0 ? null : outcomes;
     }
 
     private @Nullable Draft beginDraft(Room room, Runnable whenReady) {
@@ -285,7 +298,7 @@ public class UserCalls implements CallHook {
     /** Checks only look for mistakes, so a node that is behind with them leaves some out. */
     private void check(UserOutcome outcome, UserObject object, UserType code) {
         OutcomeCheck check = OutcomeCheck.of(outcome, object);
-        if (!check.calls().isEmpty()) {
+        if (!check.calls().isEmpty() && programs.outage() == null) {
             programs.thread.offerCheck(check.bytes(), () -> {
                 OutcomeCheck.Verdict verdict = check.run(programs.of(code));
                 String method = verdict.differing();

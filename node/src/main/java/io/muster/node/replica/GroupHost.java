@@ -166,6 +166,11 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isImpaired() {
+        return services.states().codeOutage() != null;
+    }
+
+    @Override
     public boolean isDiskSlow() {
         return services.condition().isDiskSlow();
     }

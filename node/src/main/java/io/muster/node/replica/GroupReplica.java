@@ -225,6 +225,9 @@ public final class GroupReplica {
         replica.tick();
         noticeLeadership();
         audit.tick();
+        if (primary != null && host.isImpaired()) {
+            handOverToAnyFit();
+        }
         missedTick = isBusy();
         if (primary != null && !missedTick) {
             primary.tick(state());

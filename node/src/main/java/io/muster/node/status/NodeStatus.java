@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
  * @param outvotedCopies the files in its folder that hold replicas which their peers outvoted
+ * @param codeOutage why it cannot run deployed code, or empty
  */
 public record NodeStatus(
         int node,
@@ -31,7 +32,8 @@ public record NodeStatus(
         long logBytesWritten,
         long digestsCompared,
         long digestMismatches,
-        List<String> outvotedCopies) {
+        List<String> outvotedCopies,
+        String codeOutage) {
 
     /** Whether it is short of memory or disk, and so refuses growth. */
     public boolean full() {
@@ -47,11 +49,18 @@ public record NodeStatus(
         List<NodeStatus> inOrder =
                 nodes.stream().sorted(Comparator.comparingInt(NodeStatus::node)).toList();
         Stream<String> strains = inOrder.stream()
-                .flatMap(status -> Stream.concat(
-                                status.credentials.warnings().stream(), status.pressure.warnings().stream())
+                .flatMap(status -> Stream.of(
+                                status.describeCodeOutage(), status.credentials.warnings(), status.pressure.warnings())
+                        .flatMap(List::stream)
                         .map(warning -> "node " + status.node + " " + warning));
         return Stream.concat(inOrder.stream().flatMap(NodeStatus::describeOutvoted), strains)
                 .toList();
+    }
+
+    private List<String> describeCodeOutage() {
+        return codeOutage.isEmpty()
+                ? List.of()
+                : List.of("cannot run deployed types, as " + codeOutage + ". If its JDK was updated, restart it");
     }
 
     private Stream<String> describeOutvoted() {
@@ -73,7 +82,7 @@ public record NodeStatus(
         out.varint(logBytes).varint(logBytesWritten).varint(digestsCompared).varint(digestMismatches);
         out.varint(outvotedCopies.size());
         outvotedCopies.forEach(out::text);
-        return out.toArray();
+        return out.text(codeOutage).toArray();
     }
 
     public static NodeStatus decode(byte[] bytes) {
@@ -95,7 +104,8 @@ public record NodeStatus(
                 in.varint(),
                 in.varint(),
                 in.varint(),
-                Stream.generate(in::text).limit(in.count()).toList());
+                Stream.generate(in::text).limit(in.count()).toList(),
+                in.text());
     }
 
     private static Map<PathEvent, Long> readEvents(ByteReader in) {

@@ -134,5 +134,13 @@ public interface GroupState {
         default List<Divergence> takeDivergences() {
             return List.of();
         }
+
+        /** Why this node cannot run stored types' code, or null if it can. */
+        default @Nullable String codeOutage() {
+            return null;
+        }
+
+        /** Finds out, in the background, whether it can again. */
+        default void tryCodeAgain() {}
     }
 }

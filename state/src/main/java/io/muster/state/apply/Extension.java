@@ -5,6 +5,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.state.api.Divergence;
 import io.muster.state.types.StoredType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node adds to all its groups beside their objects' own methods. Every replica must have the same. */
 public interface Extension {
@@ -21,4 +22,12 @@ public interface Extension {
     default List<Divergence> takeDivergences() {
         return List.of();
     }
+
+    /** Why this node cannot run stored types' code, or null if it can. */
+    default @Nullable String codeOutage() {
+        return null;
+    }
+
+    /** Finds out, in the background, whether it can again. */
+    default void tryCodeAgain() {}
 }

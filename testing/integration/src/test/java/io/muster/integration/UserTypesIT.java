@@ -84,6 +84,22 @@ class UserTypesIT {
     }
 
     @Test
+    void deploysThatRunAtOnceGetAVersionEach() throws Exception {
+        List<Path> jars = new ArrayList<>();
+        for (int weight = 1; weight <= 3; weight++) {
+            jars.add(UserJars.ledger(folder, "rivals", "return total += " + weight + " * amount;"));
+        }
+        List<String> said = new ArrayList<>();
+        for (Shell.Started deploy :
+                jars.stream().map(jar -> shell.start("deploy", jar)).toList()) {
+            said.add(deploy.finish().succeeds());
+        }
+        assertThat(said).doesNotHaveDuplicates();
+        long lastWeight = 1L + said.indexOf("Deployed version 3 of rivals.");
+        assertThat(shell.run("call rivals r add 1").succeeds()).isEqualTo(String.valueOf(lastWeight));
+    }
+
+    @Test
     void callsAndWaitsOutliveAFailoverARestartAndANewVersion() throws Exception {
         shell.run("deploy", UserJars.ledger(folder, "ledger", "return total += amount;"))
                 .succeeds();

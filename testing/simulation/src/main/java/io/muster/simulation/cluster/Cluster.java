@@ -265,7 +265,7 @@ public final class Cluster {
 
     /** For looking at stopped nodes' folders. */
     public GroupState.Factory statesForReading() {
-        return setup.states(new CodeThread(Runnable::run, Runnable::run));
+        return setup.states(new CodeThread(Runnable::run, Runnable::run), () -> true);
     }
 
     /** Whether it is neither removed nor left over from a cluster that has been created again. */

@@ -32,6 +32,7 @@ public final class Machine {
     private final Drive drive;
     private String address;
     private ReplicaAudit audit;
+    private boolean canRunCode = true;
     private int id = -1;
     private int lives;
     private boolean founding;
@@ -91,6 +92,15 @@ public final class Machine {
     /** Of the node that runs here, or that ran here last. */
     public String clusterId() {
         return clusterId;
+    }
+
+    /** Whether the JVM for deployed code starts. */
+    public void setCanRunCode(boolean value) {
+        canRunCode = value;
+    }
+
+    boolean canRunCode() {
+        return canRunCode;
     }
 
     ReplicaAudit audit() {

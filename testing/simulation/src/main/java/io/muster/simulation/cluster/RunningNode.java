@@ -64,7 +64,8 @@ public final class RunningNode {
         this.thread = new SimulatedThread(world, process, this::wakeDelay, this::turn);
         CodeThread codeThread = new CodeThread(
                 new SimulatedThread(world, process, this::backupDelay, () -> SimulatedThread.SLEEP), thread);
-        WatchedStates states = new WatchedStates(cluster.setup().states(codeThread), machine, cluster.history());
+        WatchedStates states =
+                new WatchedStates(cluster.setup().states(codeThread, machine::canRunCode), machine, cluster.history());
         NodeEnvironment environment = new NodeEnvironment(
                 machine.member(),
                 store,

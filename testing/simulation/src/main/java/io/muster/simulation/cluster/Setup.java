@@ -21,6 +21,7 @@ import io.muster.state.api.GroupState;
 import io.muster.storage.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -169,13 +170,13 @@ public final class Setup {
         return this;
     }
 
-    GroupState.Factory states(CodeThread codeThread) {
+    GroupState.Factory states(CodeThread codeThread, BooleanSupplier canRunCode) {
         return new GroupStates(
                 Stream.of(BuiltInTypes.all(), SystemTypes.all(), moreTypes)
                         .<ObjectType>flatMap(List::stream)
                         .toList(),
                 node.forgetAfterMillis(),
-                new Extensions(_ -> new TurnProgram(), codeThread));
+                new Extensions(_ -> new TurnProgram(canRunCode), codeThread));
     }
 
     Member member(int id, int machine) {

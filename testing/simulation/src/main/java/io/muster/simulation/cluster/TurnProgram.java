@@ -4,11 +4,15 @@ import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
+import java.util.function.BooleanSupplier;
 
 /** Stands in for every deployed jar, since real ones are metered by a real clock. */
-final class TurnProgram implements Program {
+record TurnProgram(BooleanSupplier canRun) implements Program {
     @Override
     public Run run(String type, byte[] state, String method, ByteReader arguments) {
+        if (!canRun.getAsBoolean()) {
+            throw new Unavailable("its JDK is gone");
+        }
         long count = state.length == 0 ? 0 : new ByteReader(state).varint();
         if (method.equals("get")) {
             return new Run(Values.result(count), state, true, 0);

@@ -84,6 +84,16 @@ final class WatchedStates implements GroupState.Factory {
         return divergences;
     }
 
+    @Override
+    public @Nullable String codeOutage() {
+        return states.codeOutage();
+    }
+
+    @Override
+    public void tryCodeAgain() {
+        states.tryCodeAgain();
+    }
+
     /** Empty while the node has a snapshot of its own open. */
     static OptionalLong digest(GroupState state) {
         Watched watched = (Watched) state;
