@@ -22,5 +22,7 @@
     <dependency><groupId>io.muster</groupId><artifactId>muster-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-ext</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.muster</groupId><artifactId>muster-client</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>org.apache.commons</groupId><artifactId>commons-lang3</artifactId><version>3.22.0</version><scope>test</scope></dependency>
+    <dependency><groupId>org.tukaani</groupId><artifactId>xz</artifactId><version>1.12</version><scope>test</scope></dependency>
   </dependencies>
 </project>

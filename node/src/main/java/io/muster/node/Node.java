@@ -37,6 +37,7 @@ import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.MalformedException;
 import io.muster.replication.ContradictionException;
 import io.muster.storage.Store;
+import io.muster.storage.UpgradedFrom;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Objects;
@@ -133,7 +134,7 @@ public final class Node {
                 clock,
                 outside.random(),
                 outside.store(),
-                outside.states(),
+                outside.states().upgradedFrom(UpgradedFrom.formatIn(contents.records())),
                 outside.nodeThread(),
                 outside.followerThread(),
                 peers,

@@ -20,4 +20,9 @@ public final class TaskCalls {
     public static boolean isWriteOfFormat2(CallView call) {
         return call.kind() == CallHeader.NAMED && call.client().toString().startsWith("$tasks/");
     }
+
+    /** Whether it is the call by which a log of format 2 freed a finished set's records. It reached no object. */
+    public static boolean onlyBringsFloorInFormat2(CallView call) {
+        return call.floor() == Long.MAX_VALUE && isWriteOfFormat2(call);
+    }
 }

@@ -23,6 +23,7 @@ public final class GroupStates implements GroupState.Factory {
     private final List<ObjectType> types;
     private final long forgetAfterMillis;
     private final Extension extension;
+    private final int upgradedFrom;
 
     /** Makes states that cannot replay a real node's log, as they know neither Redis's commands nor deployed types. */
     public GroupStates(List<ObjectType> types, long forgetAfterMillis) {
@@ -38,6 +39,19 @@ public final class GroupStates implements GroupState.Factory {
                 .toList();
         this.forgetAfterMillis = forgetAfterMillis;
         this.extension = extension;
+        upgradedFrom = 0;
+    }
+
+    private GroupStates(GroupStates other, int upgradedFrom) {
+        types = other.types;
+        forgetAfterMillis = other.forgetAfterMillis;
+        extension = other.extension;
+        this.upgradedFrom = upgradedFrom;
+    }
+
+    @Override
+    public GroupState.Factory upgradedFrom(int format) {
+        return new GroupStates(this, format);
     }
 
     @Override
@@ -45,7 +59,7 @@ public final class GroupStates implements GroupState.Factory {
         return new StateMachine(
                 start,
                 end,
-                new TypeTable(types, extension::readType),
+                new TypeTable(types, extension::readType, upgradedFrom),
                 new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
                 new Gate(),
                 extension);
@@ -59,7 +73,7 @@ public final class GroupStates implements GroupState.Factory {
     @Override
     public GroupState.Restorer restorer() {
         return new SnapshotRestorer(
-                new TypeTable(types, extension::readType),
+                new TypeTable(types, extension::readType, upgradedFrom),
                 new GroupNamespaces(new GroupClocks(forgetAfterMillis)),
                 extension);
     }

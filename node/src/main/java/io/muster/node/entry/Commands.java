@@ -7,6 +7,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
 import io.muster.state.core.Room;
+import io.muster.storage.UpgradedFrom;
 import java.util.Arrays;
 
 /** The entries that a primary proposes. Each starts with its kind. */
@@ -40,8 +41,6 @@ public final class Commands {
 
     /** Splits and outcomes had no mark up to this version, and all of those versions applied them alike. */
     public static final LogRules UNMARKED = LogRules.VERSION_3;
-
-    private static final LogRules[] RULES_BY_VERSION = LogRules.values();
 
     private Commands() {}
 
@@ -113,7 +112,7 @@ public final class Commands {
 
     private static LogRules rulesOf(int mark) {
         invariant(mark <= MARK, "the entry's format is known", mark, MARK);
-        return RULES_BY_VERSION[Math.max(mark, 1) - 1];
+        return LogRules.of(Math.max(mark, 1), UpgradedFrom.NONE);
     }
 
     /**

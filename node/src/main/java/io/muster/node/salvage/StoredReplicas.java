@@ -13,6 +13,7 @@ import io.muster.replication.HardState;
 import io.muster.replication.Log;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
+import io.muster.storage.UpgradedFrom;
 import io.muster.storage.log.FrozenStore;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -68,6 +69,7 @@ public final class StoredReplicas {
     /** The root and the groups that its log splits off, less any whose data is damaged. */
     public List<Loaded> load(int root) {
         NavigableMap<Integer, byte[]> family = new TreeMap<>();
+        UpgradedFrom.note(UpgradedFrom.formatIn(contents.records()), family);
         records.forEach((id, record) -> {
             if (id == root || (id > root && needsParent(id))) {
                 HardState committed = new HardState(record.hardState().term(), 0, Long.MAX_VALUE, 0, 0, false);

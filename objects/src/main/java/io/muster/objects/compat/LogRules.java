@@ -2,25 +2,45 @@ package io.muster.objects.compat;
 
 import io.muster.objects.values.Footprint;
 import io.muster.objects.vectors.Sums;
+import java.util.Arrays;
 
 /**
  * Every way in which a call's effect depends on the release that logged it. An upgrade cannot rewrite old entries, since
  * only a majority knows which of them are committed. So they are applied like any others, and must then do just what
  * they did, down to the room that they took.
+ *
+ * <p>Releases 0.2.0 and 0.3.0 replayed some older entries wrongly, and then logged their own on top of that state. In a
+ * folder that they ran on, those entries must go on doing what they did there.
  */
 public enum LogRules {
     /** Release 0.1.0. */
-    VERSION_1(1),
+    VERSION_1(1, 1),
+    VERSION_1_REPLAYED_BY_2(1, 2),
+    VERSION_1_REPLAYED_BY_3(1, 3),
     /** Release 0.2.0. */
-    VERSION_2(2),
+    VERSION_2(2, 2),
+    VERSION_2_REPLAYED_BY_3(2, 3),
     /** Release 0.3.0. */
-    VERSION_3(3),
-    CURRENT(4);
+    VERSION_3(3, 3),
+    CURRENT(4, 4);
 
     private final int version;
 
-    LogRules(int version) {
+    /** The version of the last release before this one that applied the entry, or of this one for its own. */
+    private final int lastRunBy;
+
+    LogRules(int version, int lastRunBy) {
         this.version = version;
+        this.lastRunBy = lastRunBy;
+    }
+
+    public static LogRules of(int version, int lastRunBy) {
+        return version == CURRENT.version
+                ? CURRENT
+                : Arrays.stream(values())
+                        .filter(rules -> rules.version == version && rules.lastRunBy == Math.max(version, lastRunBy))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     /** The format's number, with which an entry is marked. */
@@ -32,12 +52,29 @@ public enum LogRules {
         return version >= first;
     }
 
+    /** For what changed in that version, and which its release also did to older entries. */
+    private boolean wasRunBy(int first) {
+        return lastRunBy >= first;
+    }
+
     public Sums sums() {
-        return switch (this) {
-            case VERSION_1 -> OldSums.ROUNDED;
-            case VERSION_2 -> OldSums.EXACT;
-            case VERSION_3, CURRENT -> Sums.EXACT;
+        return switch (version) {
+            case 1 -> OldSums.ROUNDED;
+            case 2 -> OldSums.EXACT;
+            default -> Sums.EXACT;
         };
+    }
+
+    public boolean lacksMethod(String type, String method) {
+        return this != CURRENT && OldMethods.cameAfter(lastRunBy, type, method);
+    }
+
+    public boolean refusesType(String name) {
+        return !wasRunBy(2) && lacksType(name);
+    }
+
+    public boolean hasFormat2Tasks() {
+        return lastRunBy == 2;
     }
 
     // Since version 2.
@@ -67,7 +104,7 @@ public enum LogRules {
 
     /** A deployed type that took a name before it was built in keeps it, and hides the built-in type. */
     public boolean lacksType(String name) {
-        return this == VERSION_1 && (name.equals("tasks") || name.equals("allreduce"));
+        return !isSince(2) && (name.equals("tasks") || name.equals("allreduce"));
     }
 
     // Since version 3.
@@ -90,6 +127,10 @@ public enum LogRules {
     /** Before, an allreduce refused a contribution that overflowed, even if the round's total would have fitted. */
     public boolean letsSumsWrap() {
         return isSince(3);
+    }
+
+    public boolean hasStaging() {
+        return wasRunBy(3);
     }
 
     /** Before, {@link OldSizeLimits} held. */

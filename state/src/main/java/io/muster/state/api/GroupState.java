@@ -130,6 +130,9 @@ public interface GroupState {
 
         Restorer restorer();
 
+        /** The same for a folder that a release of this format last ran on, or of 0 for none. */
+        Factory upgradedFrom(int format);
+
         /** The deployed types that these states have found not to be deterministic, since this was last asked. */
         default List<Divergence> takeDivergences() {
             return List.of();

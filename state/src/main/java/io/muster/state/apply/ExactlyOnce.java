@@ -1,6 +1,7 @@
 package io.muster.state.apply;
 
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -187,6 +188,10 @@ final class ExactlyOnce {
         host.account.begin(call, space.overQuota, Client.bytesOfRecord(call, client == null));
         if (call.isWithdrawal()) {
             host.complete(Withdrawals.resultOf(call)); // Recorded, in case an earlier copy is still on its way.
+            return true;
+        }
+        if (host.rules().hasFormat2Tasks() && TaskCalls.onlyBringsFloorInFormat2(call)) {
+            host.complete(CommonResults.NULL);
             return true;
         }
         return dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies);

@@ -133,7 +133,7 @@ public record PieceLoader(int start, int end, TypeTable types, GroupNamespaces n
         if (type == null) {
             throw new MalformedException("there is no type '" + new String(name, UTF_8) + "'");
         }
-        return type;
+        return types.inEntry(type);
     }
 
     private StoredObject replace(NamespaceState space, long key, @Nullable StoredObject old, StoredObject object) {

@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -10,6 +11,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
 import io.muster.state.api.StateView;
+import io.muster.state.compat.Format2Sets;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
@@ -87,7 +89,7 @@ public final class StateMachine implements GroupState {
             envelope.answer(gate.isClosed() ? Values.result(false) : floors.run(call), replies);
         } else if (Fences.handles(call) && host.rules().marksRecords()) {
             envelope.answer(fences.run(call, end), replies);
-        } else if (Staging.handles(call)) {
+        } else if (Staging.handles(call) && host.rules().hasStaging()) {
             envelope.answer(staging.run(envelope, full, replies), replies);
         } else if (RangeMethods.handles(call)) {
             host.letGo();
@@ -195,11 +197,15 @@ public final class StateMachine implements GroupState {
 
     @Override
     public void allow(Room room) {
-        host.account.allow(room);
+        LogRules rules = types.follow(room.rules());
+        host.account.allow(rules == room.rules() ? room : room.under(rules));
     }
 
     @Override
     public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+        if (types.takeFormat2Sets()) {
+            Format2Sets.upgradeAll(namespaces);
+        }
         host.budget.renew();
         // What a restore has loaded keeps the time that it had left until the group opens.
         clocks.advance(gate.isRestoring() && host.rules().guardsRestores() ? 0 : elapsedMillis, clusterTime);

@@ -10,7 +10,8 @@ public final class StoredObject extends Item {
     /** This wrapper, the name's array and a share of the table. */
     private static final int OVERHEAD_BYTES = 76;
 
-    public final LiveObject live;
+    /** Only an upgrade replaces it. */
+    public LiveObject live;
 
     /** Null unless it has a waiter or a timer. */
     public @Nullable Waits waits;

@@ -104,7 +104,9 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     @Override
     public void part(ByteReader part) {
         try {
-            current(StoredObject.class).live.restore(part);
+            StoredObject object = current(StoredObject.class);
+            object.live = types.toRestore(object.live, part);
+            object.live.restore(part);
         } catch (MalformedException e) {
             throw e;
         } catch (RuntimeException e) {

@@ -2,8 +2,12 @@ package io.muster.state.types;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.core.ObjectType.Effect;
+import io.muster.objects.tasks.Format2Tasks;
+import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -49,16 +53,51 @@ public final class TypeTable {
     private final SortedMap<String, StoredType> stored = new TreeMap<>();
     private Known[] known;
 
-    public TypeTable(List<ObjectType> types, Function<ByteReader, StoredType> reader) {
+    private final int upgradedFrom;
+    private LogRules rules = LogRules.CURRENT;
+    private boolean mayHaveFormat2Sets;
+
+    /** It is for a folder that a release of that format last ran on, or of 0 for none. */
+    public TypeTable(List<ObjectType> types, Function<ByteReader, StoredType> reader, int upgradedFrom) {
+        this.upgradedFrom = upgradedFrom;
         this.reader = reader;
         known = types.stream().map(Known::new).toArray(Known[]::new);
     }
 
     public TypeTable copy() {
         TypeTable copy =
-                new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), reader);
+                new TypeTable(Arrays.stream(known).map(each -> each.type).toList(), reader, upgradedFrom);
         copy.stored.putAll(stored);
+        copy.mayHaveFormat2Sets = mayHaveFormat2Sets;
         return copy;
+    }
+
+    /** Comes before each entry, and returns the rules that it has in this folder. */
+    public LogRules follow(LogRules logged) {
+        rules = LogRules.of(logged.version(), upgradedFrom);
+        mayHaveFormat2Sets |= rules.hasFormat2Tasks();
+        return rules;
+    }
+
+    /** True once, when the entries of version 2 have ended, if the group may hold their sets of tasks. */
+    public boolean takeFormat2Sets() {
+        boolean due = mayHaveFormat2Sets && !rules.hasFormat2Tasks();
+        mayHaveFormat2Sets &= !due;
+        return due;
+    }
+
+    /** What stands for a type in the entry that is being applied. */
+    public ObjectType inEntry(ObjectType type) {
+        return rules.hasFormat2Tasks() && type.equals(TaskSet.TYPE) ? Format2Tasks.TYPE : type;
+    }
+
+    /** The object that is to take a snapshot's part, in place of the one that the type of its name made. */
+    public LiveObject toRestore(LiveObject created, ByteReader part) {
+        if (!(created instanceof TaskSet) || upgradedFrom > 2 || !Format2Tasks.begins(part)) {
+            return created;
+        }
+        mayHaveFormat2Sets = true;
+        return new Format2Tasks();
     }
 
     /** By name. Only {@link #install} may change it. */
@@ -94,7 +133,10 @@ public final class TypeTable {
     public Method methodOf(CallView call) {
         Known found = find(call.bytes(), call.type().offset(), call.type().length());
         if (found == null) {
-            throw new Refusal(Status.NO_SUCH_METHOD, "there is no type '" + call.type() + "'");
+            throw noSuchType(call);
+        }
+        if (rules != LogRules.CURRENT && !call.isRead() && !(found.type instanceof StoredType)) {
+            return methodOfOldEntry(found.type, call);
         }
         for (Method method : found.methods) {
             if (NameBytes.equal(
@@ -106,6 +148,25 @@ public final class TypeTable {
             }
         }
         return learn(found, call);
+    }
+
+    private Method methodOfOldEntry(ObjectType type, CallView call) {
+        if (rules.refusesType(type.name())) {
+            throw noSuchType(call);
+        }
+        Method method = learn(new Known(inEntry(type)), call);
+        if (!method.deletes && rules.lacksMethod(type.name(), method.name)) {
+            throw noSuchMethod(call);
+        }
+        return method;
+    }
+
+    private static Refusal noSuchType(CallView call) {
+        return new Refusal(Status.NO_SUCH_METHOD, "there is no type '" + call.type() + "'");
+    }
+
+    private static Refusal noSuchMethod(CallView call) {
+        return new Refusal(Status.NO_SUCH_METHOD, "type '" + call.type() + "' has no method '" + call.method() + "'");
     }
 
     private @Nullable Known find(byte[] bytes, int offset, int length) {
@@ -122,7 +183,7 @@ public final class TypeTable {
         boolean deletes = name.equals(DELETE) && !call.isSystem();
         Effect effect = deletes ? Effect.UPDATES : found.type.effectOf(name);
         if (effect == null) {
-            throw new Refusal(Status.NO_SUCH_METHOD, "type '" + call.type() + "' has no method '" + name + "'");
+            throw noSuchMethod(call);
         }
         boolean alwaysHasRoom = call.isSystem() || found.type.name().equals(Client.CHECKPOINT_TYPE);
         Method method = new Method(found.type, name, call.method().toArray(), effect, deletes, alwaysHasRoom);

@@ -51,8 +51,12 @@ public final class FrameScanner {
         return true;
     }
 
-    int version() {
+    public int version() {
         return version;
+    }
+
+    public boolean isOfEarlierRelease() {
+        return version < Framing.VERSION;
     }
 
     /** Where the frames read so far end. */

@@ -1,6 +1,7 @@
 package io.muster.storage.log;
 
 import io.muster.protocol.ByteReader;
+import io.muster.storage.UpgradedFrom;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
@@ -84,7 +85,11 @@ final class LogScan {
                 damage = number == newestSegment ? "the start of " + name + " is damaged" : null;
                 return;
             }
-            boolean sealed = replay(frames, chainFor(head));
+            Replay chain = chainFor(head);
+            if (frames.isOfEarlierRelease()) {
+                UpgradedFrom.note(frames.version(), chain.logIndex().records());
+            }
+            boolean sealed = replay(frames, chain);
             if (number == newestSegment && sealed) {
                 damage = "the log file after " + name + " is missing";
             } else if (number == newestSegment && stoppedBeforeSyncedFrame(frames)) {

@@ -48,6 +48,11 @@ final class WatchedStates implements GroupState.Factory {
     }
 
     @Override
+    public GroupState.Factory upgradedFrom(int format) {
+        return new WatchedStates(states.upgradedFrom(format), machine, history);
+    }
+
+    @Override
     public GroupState empty(int start, int end) {
         return new Watched(states.empty(start, end));
     }

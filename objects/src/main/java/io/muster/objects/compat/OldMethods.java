@@ -1,0 +1,52 @@
+package io.muster.objects.compat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The methods of earlier releases' types. Their logs hold calls of other methods too, which they refused. */
+final class OldMethods {
+    private static final Map<String, String> OF_VERSION_1 = Map.of(
+            "counter", "add claim compare-and-set get get-and-add set",
+            "map", "all compare-and-set get merge merge-all merge-and-get page put put-if-absent remove set size",
+            "latch", "await count count-down init",
+            "barrier", "abort await status",
+            "value", "await compare-and-set get set",
+            "queue", "peek poll put size take",
+            "semaphore", "acquire available init release renew",
+            "checkpoint", "get save",
+            "$cluster", "$announce $changes $decide $renew $report $seed cancel-drain drain join map",
+            "$namespaces", "$dropped $pending $sealed create drop find list");
+
+    private static final Map<String, String> NEW_IN_VERSION_2 = Map.of(
+            "barrier", "arrive await-round",
+            "semaphore", "reacquire",
+            "tasks", "abort await claim commit finish join release renew status",
+            "allreduce", "abort contribute reduce status total",
+            "$namespaces", "$quotas $reconcile extend limits resolve set-quota");
+
+    private static final Map<String, String> NEW_IN_VERSION_3 = Map.of(
+            "map", "keys",
+            "tasks", "applied decide fail grant settle watch",
+            "allreduce", "allgather broadcast fail keep-from");
+
+    private static final List<Map<String, List<String>>> BY_VERSION =
+            List.of(split(OF_VERSION_1), split(NEW_IN_VERSION_2), split(NEW_IN_VERSION_3));
+
+    private OldMethods() {}
+
+    /** False for a type that no earlier release had built in. */
+    static boolean cameAfter(int version, String type, String method) {
+        return BY_VERSION.stream().anyMatch(added -> added.containsKey(type))
+                && BY_VERSION.stream()
+                        .limit(version)
+                        .noneMatch(added -> added.getOrDefault(type, List.of()).contains(method));
+    }
+
+    private static Map<String, List<String>> split(Map<String, String> methods) {
+        return methods.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, type -> Arrays.asList(type.getValue().split(" ", -1))));
+    }
+}

@@ -1,0 +1,41 @@
+package io.muster.simulation.oldlogs;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Makes a recording for {@link OldLogsTest}. Its arguments are the file to write, the number of random logs, the seeds
+ * for the release's simulator with commas between them, and a built checkout of each release up to the one to record.
+ */
+final class Recorder {
+    private static final int RANDOM_ENTRIES = 2500;
+
+    private Recorder() {}
+
+    public static void main(String[] arguments) throws IOException {
+        List<Release> releases = new ArrayList<>();
+        for (String checkout : List.of(arguments).subList(3, arguments.length)) {
+            try (Stream<Path> files = Files.list(Path.of(checkout, "cli/target/run"))) {
+                List<Path> jars =
+                        files.filter(file -> file.toString().endsWith(".jar")).toList();
+                releases.add(new Release(releases.size() + 1, jars));
+            }
+        }
+        Release release = releases.removeLast();
+        List<History> histories = new ArrayList<>();
+        for (int seed = 1; seed <= Integer.parseInt(arguments[1]); seed++) {
+            histories.addAll(RandomLogs.record(release, seed, RANDOM_ENTRIES));
+            for (Release earlier : releases) {
+                histories.add(RandomLogs.recordUpgrade(earlier, release, -seed, RANDOM_ENTRIES / 4));
+            }
+        }
+        for (String seed : arguments[2].split(",", -1)) {
+            histories.add(SimulatedLogs.record(release, Long.parseLong(seed)));
+        }
+        History.write(histories, Path.of(arguments[0]));
+    }
+}
