@@ -6,7 +6,7 @@ from array import array
 
 import numpy
 import pytest
-from conftest import fails_with
+from conftest import fails_with, output_of, python
 
 from muster import DidNotHappenError, Sparse, Status
 from muster._wire import values
@@ -122,3 +122,18 @@ def test_a_floating_sum_is_what_fsum_gives(client):
     for term in terms:
         client.map("sums").merge("k", term)
     assert client.map("sums").get("k").tolist() == [math.fsum(column) for column in terms.T]
+
+
+def test_calls_go_on_while_another_thread_imports_numpy(run, tmp_path):
+    (tmp_path / "numpy.py").write_text("import __main__\n__main__.importing.set()\n__main__.finished.wait()\n")
+    program = f"""
+import array, sys, threading, muster
+sys.path.insert(0, {str(tmp_path)!r})
+importing, finished = threading.Event(), threading.Event()
+threading.Thread(target=__import__, args=["numpy"], daemon=True).start()
+importing.wait()
+with muster.Client(namespace={run!r}) as client:
+    assert client.map("m").merge_and_get("key", array.array("d", [1])) == array.array("d", [1])
+    client.value("v").set([{{"nested": 1}}])
+"""
+    output_of(python("-c", program))

@@ -27,14 +27,31 @@ def test_handles_in_a_process_pool_count_every_call_once(client, start):
     assert sorted(taken) == list(range(2, 82))
 
 
-def test_copies_in_one_process_share_a_connection_until_it_is_closed(client):
-    with copied(client) as first:
-        assert first.counter("c").add() == 1
-        assert copied(client).node == first.node is not None
-    with copied(client.with_deadline(5)) as second:
-        assert second.node is None
-        assert second.counter("c").add() == 2
+def test_a_copy_gets_the_connection_of_one_that_has_gone_unless_that_was_closed(client):
+    assert copied(client).counter("c").add() == 1
+    with copied(client) as second:
+        assert second.node is not None
+    del second
+    with copied(client.with_deadline(5)) as third:
+        assert third.node is None
+        assert third.counter("c").add() == 2
     assert client.counter("c").add() == 3
+
+
+def test_closing_one_copy_leaves_another_open(client):
+    with copied(client) as first:
+        copied(client).close()
+        assert first.counter("c").add() == 1
+
+
+def test_a_copy_presents_the_token_that_its_pickle_holds(tmp_path, monkeypatch):
+    monkeypatch.setattr("muster._client._tls_context", lambda _: None)
+    (tmp_path / "token").write_text("old")
+    client = muster.Client(credentials=tmp_path)
+    run = muster.Namespace.parse("cluster/run/1")
+    old = copied(client).run_token(run)
+    (tmp_path / "token").write_text("new")
+    assert copied(client).run_token(run) == client.run_token(run) != old
 
 
 def test_a_named_clients_copy_cannot_take_its_numbers_but_can_use_steps(run):

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import os
-from _thread import allocate_lock
+from _thread import allocate_lock, get_ident
 from contextlib import AbstractContextManager, closing, nullcontext
+from weakref import ref
 
 from ._engine.engine import Engine
 from ._typing import TYPE_CHECKING, Any, NamedTuple
@@ -19,10 +20,10 @@ if TYPE_CHECKING:
     from ._task_history import Trail
     from ._wire.frames import Result
 
-#: A pool's worker unpickles a client again for each task. Its latest copies are kept, to use their connections again.
+#: A pool's worker unpickles a client again for each task. What its latest copies used is kept for later ones.
 _KEPT_COPIES = 16
 
-_copies: dict[object, Session] = {}
+_copies: list[_Copy] = []
 _lock = allocate_lock()
 os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release)
 
@@ -82,17 +83,32 @@ def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
     return Blueprint(origin, type(driver), driver.engine.successor().settings, driver.tls, driver.engine.refusal)
 
 
+class _Copy(NamedTuple):
+    """What a session that was unpickled leaves to the next with the same key, once nothing refers to it."""
+
+    key: object
+    session: ref[Session]
+    driver: Driver
+    task_history: dict[int, list[Trail]]
+
+
 def copy_from(blueprint: Blueprint) -> Session:
-    """This process's copy of the client, which is a new one if the last has been closed."""
+    """A client of its own, which closes no other. It may get the connection of an earlier copy that has gone."""
     settings = blueprint.settings
-    key = blueprint.origin, settings.cluster_id, settings.namespace, blueprint.refusal
+    credentials = settings.token(), getattr(blueprint.tls, "certificates", None)
+    scope = settings.cluster_id, settings.namespace, blueprint.refusal
+    key = blueprint.origin, credentials, scope, os.getpid(), get_ident()  # Another thread may have another event loop.
+    settings.numpy()  # If it must be imported, then not in the middle of a turn.
     with _lock:
-        session = _copies.pop(key, None)
-        if session is None or session.driver().engine.refusal is not None:
+        _copies[:] = [copy for copy in _copies if copy.driver.engine.refusal is None]
+        unused = next((copy for copy in _copies if copy.key == key and copy.session() is None), None)
+        if unused is None or unused.driver.engine.is_closing():
             engine = Engine(settings).successor()
             engine.refusal = blueprint.refusal
             session = Session(blueprint.driver_class(engine, blueprint.tls), blueprint.origin)
-        _copies[key] = session
-        if len(_copies) > _KEPT_COPIES:
-            del _copies[next(iter(_copies))]
+        else:
+            session = Session(unused.driver, blueprint.origin)
+            session.task_history = unused.task_history
+        others = [copy for copy in _copies if copy is not unused]
+        _copies[:] = [*others, _Copy(key, ref(session), session.driver(), session.task_history)][-_KEPT_COPIES:]
     return session

@@ -19,6 +19,9 @@ from .timing import NEVER
 Stage = Literal["queued", "sent", "backing off", "held", "over"]
 
 _MOST_HEADER_BYTES = 2 * 1024 + 128
+#: A call that is sent again is first taken to travel this fast, and a quarter as fast each further time.
+_UPLOAD_BYTES_PER_SECOND = 4e6
+_SLOWEST_UPLOAD_STEP = 5
 
 
 class GeneratedId:
@@ -60,6 +63,7 @@ class Call:
     wait_limit_at = NEVER
     resend_at = 0.0
     times_turned_back = 0
+    connections_left = 0
     #: Whether a copy before the latest may have reached its group.
     retry = False
     id: GeneratedId | None = None
@@ -295,9 +299,23 @@ class Calls:
         self.queued.clear()
         self.queued_bulk.clear()
         for call in self.by_request_id.values():
+            call.connections_left += call.stage == "sent"
             if call.stage != "held":
                 call.retry = call.may_have_happened()
                 self._enqueue(call)
+
+    def upload_patience(self) -> float:
+        """How long a ping may wait behind calls that have been sent again.
+
+        Buffers on the way hide an upload's progress, so a client that kept moving on would never finish one.
+        """
+        return sum(
+            call.most_frame_bytes()
+            / _UPLOAD_BYTES_PER_SECOND
+            * 4.0 ** min(call.connections_left - 1, _SLOWEST_UPLOAD_STEP)
+            for call in self.by_request_id.values()
+            if call.connections_left and call.stage == "sent" and call.is_bulk()
+        )
 
     def review(self, now: float) -> list[Request[Any]]:
         """Queues the calls whose pause is over, and returns the requests whose deadline has passed."""

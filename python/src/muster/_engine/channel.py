@@ -17,6 +17,9 @@ if TYPE_CHECKING:
 _MAX_FIRST_FRAME_BYTES = 1 << 20
 _GATHERED_BYTES = 64 << 10
 _CONGESTED_BYTES = 256 << 10
+#: Enough of a reply to say which call it answers.
+_HEAD_BYTES = 32
+_TOO_LARGE = frames.Result(Status.NO_ANSWER, "the result does not fit in this process's memory")
 
 
 class Keeper(Protocol):
@@ -65,7 +68,8 @@ class Channel:
         #: Kept from frame to frame, since fresh memory costs more than the copy into it.
         self._buffer = bytearray()
         self._partial = memoryview(self._buffer)
-        self._partial_length = b""
+        self._partial_head = b""
+        self._bytes_to_skip = 0
         self._output_bytes = 0
         self.keeper = keeper
         self._sender = sender
@@ -109,9 +113,9 @@ class Channel:
 
     def received(self, data: bytes, now: float) -> None:
         self.keeper.heard(self, now)
-        data = self._partial_length + data
+        data = self._partial_head + data
         view = memoryview(data)
-        start, total = 0, len(data)
+        start, total = self._bytes_to_skip, len(data)
         while self.open and total - start >= 4:
             size = int.from_bytes(data[start : start + 4], "little")
             start += 4
@@ -119,14 +123,25 @@ class Channel:
                 self._reject(f"a frame claims {size} bytes", now)
             elif start + size <= total:
                 self._dispatch(view[start : start + size], now)
+            elif total - start < _HEAD_BYTES:
+                start -= 4
+                break
             else:
-                if size > len(self._buffer):
-                    self._buffer = bytearray(size)
-                self._partial = memoryview(self._buffer)[:size]
-                self._partial[: total - start] = view[start:]
-                self.gap = self._partial[total - start :]
+                self._begin_large_frame(view[start:], size, now)
             start += size
-        self._partial_length = data[start:]
+        self._partial_head = data[start:]
+        self._bytes_to_skip = max(0, start - total) if self.gap is None else 0
+
+    def _begin_large_frame(self, head: memoryview, size: int, now: float) -> None:
+        try:
+            if size > len(self._buffer):
+                self._buffer = bytearray(size)
+        except MemoryError:
+            self._dispatch(head, now, fits=False)
+        else:
+            self._partial = memoryview(self._buffer)[:size]
+            self._partial[: len(head)] = head
+            self.gap = self._partial[len(head) :]
 
     def filled(self, count: int, now: float) -> None:
         assert self.gap is not None
@@ -135,7 +150,7 @@ class Channel:
         if self.gap is None:
             self._dispatch(self._partial, now)
 
-    def _dispatch(self, frame: memoryview, now: float) -> None:
+    def _dispatch(self, frame: memoryview, now: float, fits: bool = True) -> None:
         keeper, sender = self.keeper, self._sender
         frame_type, reader = frame[0], Reader(frame, 1)
         try:
@@ -144,10 +159,10 @@ class Channel:
             if frame_type == frames.REPLY:
                 request_id = reader.varint()
                 self.cluster_time, self.cluster_time_at = reader.varint(), -NEVER if self._is_doubted else now
-                sender.replied(request_id, frames.read_result(reader, sender.settings.numpy()), now, len(frame))
+                sender.replied(request_id, self._read_result(reader, fits), now, len(frame))
             elif frame_type == frames.PART:
                 request_id, place = reader.varint(), reader.varint()
-                sender.part_replied(request_id, place, frames.read_result(reader, sender.settings.numpy()), now)
+                sender.part_replied(request_id, place, self._read_result(reader, fits), now)
             elif frame_type == frames.PONG:
                 self.cluster_time, self.cluster_time_at, self._is_doubted = reader.varint(), now, False
                 if reader.byte():
@@ -165,6 +180,13 @@ class Channel:
                 raise MalformedError(f"unknown frame type {frame_type}")
         except MalformedError as error:
             self._reject(str(error), now)
+
+    def _read_result(self, reader: Reader, fits: bool) -> frames.Result:
+        """An exception here would drop the connection, and the call would be sent again for the same result."""
+        try:
+            return frames.read_result(reader, self._sender.settings.numpy()) if fits else _TOO_LARGE
+        except MemoryError:
+            return _TOO_LARGE
 
     def _reject(self, why: str, now: float) -> None:
         self.keeper.failed(self, f"it does not speak Muster's protocol ({why})", now)

@@ -35,6 +35,7 @@ class Engine:
         self.calls = Calls()
         self.tracker = RequestTracker(settings, self.calls)
         self.home = Home(self)
+        self.home.silence.upload_patience = self.calls.upload_patience
         #: When `advance` must next be called, if nothing happens before.
         self.due = NEVER
         #: Whether calls wait for room in the channel's output.

@@ -67,7 +67,7 @@ class Home:
             if now >= self._next_attempt_at:
                 self._attempt(now)
             due = min(due, self._next_attempt_at)
-        elif busy and not self._attempts and now >= self._failback.try_at:
+        elif busy and not self._attempts and now >= self._failback.try_at and not self.silence.upload_patience():
             self._open(self._failback.begin_try(now), now)
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:

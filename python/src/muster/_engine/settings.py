@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import sys
-
 from .._typing import Any, Callable, Literal, NamedTuple
+from .._wire.vectors import imported_numpy
 
 Nodes = Literal["any", "prefer-given", "only-given"]
 
@@ -40,13 +39,9 @@ def numpy_finder(vectors: str) -> Callable[[], Any]:
     """For `Settings.numpy`. These functions have names so that they can be pickled."""
     if vectors not in ("auto", "numpy", "array"):
         raise ValueError(f"vectors must be 'auto', 'numpy' or 'array', not {vectors!r}")
-    finder = {"auto": _numpy_if_imported, "numpy": _numpy, "array": _no_numpy}[vectors]
+    finder = {"auto": imported_numpy, "numpy": _numpy, "array": _no_numpy}[vectors]
     finder()  # A missing NumPy is reported now, and not with the first reply.
     return finder
-
-
-def _numpy_if_imported() -> Any:
-    return sys.modules.get("numpy")
 
 
 def _numpy() -> Any:

@@ -6,6 +6,7 @@ wait at a barrier cost little.
 
 from __future__ import annotations
 
+from .._typing import Callable
 from .._wire import frames
 from .channel import Channel
 from .timing import NEVER
@@ -32,6 +33,7 @@ class Silence:
         self._last_alarm_at = 0.0
         self._last_call_at = 0.0
         self._punctual_from = -NEVER
+        self.upload_patience: Callable[[], float] = float
         self.reset()
 
     def reset(self) -> None:
@@ -85,7 +87,7 @@ class Silence:
             return False
         if not self._pinged:
             self.ping(channel, now)
-        elif lenient and now < self._since + _LENIENCE * max(_PATIENCE, self._patience(now)):
+        elif now < self._since + max(self.upload_patience(), lenient * _LENIENCE * max(_PATIENCE, self._patience(now))):
             self.due = now + _AFTER_OWN_PAUSE
         else:
             self._recent_alarms = min(self._alarms_remembered(now) + 1, _MAX_ALARMS)

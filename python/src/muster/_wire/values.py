@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import struct
-import sys
 from collections.abc import Iterable, Mapping
 
 from .._typing import Any
@@ -146,7 +145,7 @@ def _key_order(key: object) -> bytes:
 def _plain(value: Any) -> object:
     if isinstance(value, tuple):
         raise bad_argument("a tuple would come back as a list: send a list")
-    numpy = sys.modules.get("numpy")
+    numpy = vectors.imported_numpy()
     if numpy is not None and isinstance(value, numpy.generic) and value.dtype.kind in "biuf" and value.itemsize <= 8:
         return value.item()
     raise bad_argument(f"a {type(value).__name__} cannot be sent as a value")

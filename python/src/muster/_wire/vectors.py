@@ -49,8 +49,14 @@ class Sparse(NamedTuple):
     values: Any
 
 
-def is_array(value: object) -> bool:
+def imported_numpy() -> Any:
+    """The module, or None. While another thread is importing it, it is listed but lacks its names."""
     numpy = sys.modules.get("numpy")
+    return None if numpy is None or getattr(numpy.__spec__, "_initializing", False) else numpy
+
+
+def is_array(value: object) -> bool:
+    numpy = imported_numpy()
     return isinstance(value, (array, memoryview)) or (numpy is not None and isinstance(value, numpy.ndarray))
 
 
