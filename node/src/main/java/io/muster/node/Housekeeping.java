@@ -78,6 +78,12 @@ record Housekeeping(
     }
 
     @Override
+    public boolean lacksRoomToSplit(int group) {
+        GroupReplica found = groups.find(group);
+        return found != null && found.lacksRoomToSplit();
+    }
+
+    @Override
     public void useMap(ClusterMap newer) {
         onNewMap.accept(newer);
     }

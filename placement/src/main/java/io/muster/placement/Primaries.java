@@ -4,6 +4,7 @@ import io.muster.placement.directory.Directory;
 import io.muster.placement.directory.RepeatedCall;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.Directive;
 import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.LocalNode;
 import io.muster.placement.map.ReplicaReport;
@@ -21,6 +22,9 @@ final class Primaries {
     private static final long MAX_CALM_MILLIS = 64_000;
     private static final long REPORT_AGAIN_MILLIS = 500;
 
+    /** For the room that the last moves have freed to be offered. */
+    private static final long ROOM_PATIENCE_MILLIS = 3_000;
+
     /** What is remembered of a group from one look to the next. */
     private static final class Progress {
         long term;
@@ -28,10 +32,12 @@ final class Primaries {
         long preferredReadySince = Long.MAX_VALUE;
         long calmMillis = CALM_MILLIS;
         long handedOverAt;
+        long shortOfRoomSince = Long.MAX_VALUE;
     }
 
     private final LocalNode node;
     private final RepeatedCall reporting;
+    private final RepeatedCall declining;
     private final Map<Integer, Progress> progress = new HashMap<>();
     private List<Long> lastReport = List.of();
     private long reportedAt;
@@ -39,6 +45,7 @@ final class Primaries {
     Primaries(LocalNode node) {
         this.node = node;
         reporting = new RepeatedCall(node, SystemTypes.CLUSTER);
+        declining = new RepeatedCall(node, SystemTypes.CLUSTER);
     }
 
     void steer(ClusterMap map, List<ReplicaReport> replicas, long now) {
@@ -68,7 +75,7 @@ final class Primaries {
             if (!there) {
                 node.moveTo(group.id(), group.planVersion(), group.target());
             } else if (!disturbed) {
-                disturbed = split(group, replica) || handOver(group, replica, seen, now);
+                disturbed = split(map, group, replica, seen, now) || handOver(group, replica, seen, now);
             }
         }
         if (!report.isEmpty()
@@ -80,14 +87,29 @@ final class Primaries {
         }
     }
 
-    private boolean split(GroupPlacement group, ReplicaReport replica) {
+    private boolean split(ClusterMap map, GroupPlacement group, ReplicaReport replica, Progress seen, long now) {
         // A range is wider than in the map if version 0.1.0 forced the group back to before a split.
         int slot = replica.end() > group.end() ? group.end() : group.splitAt();
         boolean due = slot != GroupPlacement.NONE && slot < replica.end();
+        if (due && slot == group.splitAt() && node.lacksRoomToSplit(group.id())) {
+            awaitRoom(map, group, seen, now);
+            return false;
+        }
+        seen.shortOfRoomSince = Long.MAX_VALUE;
         if (due) {
             node.split(group.id(), slot);
         }
         return due;
+    }
+
+    /** Moves may make room for the split. If none is left to make, the group stays as it is until the next plan. */
+    private void awaitRoom(ClusterMap map, GroupPlacement group, Progress seen, long now) {
+        boolean movesAreDone = map.header().planned() && map.groups().stream().allMatch(GroupPlacement::isInPlace);
+        seen.shortOfRoomSince = movesAreDone ? Math.min(seen.shortOfRoomSince, now) : Long.MAX_VALUE;
+        if (now - seen.shortOfRoomSince >= ROOM_PATIENCE_MILLIS && declining.isFree()) {
+            byte[] order = Directive.encode(List.of(Directive.of(Directive.Kind.KEEP_WHOLE, group.id())));
+            declining.write(Directory.DECIDE, List.of(map.version(), order), _ -> {});
+        }
     }
 
     /** Waits twice as long each time the group comes back soon, so that a sick node is not handed it for ever. */

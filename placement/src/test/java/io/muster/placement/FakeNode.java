@@ -134,6 +134,11 @@ public final class FakeNode implements LocalNode {
     }
 
     @Override
+    public boolean lacksRoomToSplit(int group) {
+        return false;
+    }
+
+    @Override
     public void split(int group, int slot) {
         FakeGroup parent = groups.get(group);
         if (parent.primary == id() && slot < parent.state.end() && parent.learnersSince.isEmpty()) {

@@ -1,8 +1,10 @@
 package io.muster.ext.deployed;
 
+import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +28,9 @@ public final class OutcomeMaker {
     private static final int UNCHARGED_BYTES = 32 << 10;
 
     private static final byte[] NO_ROOM = Status.FULL.result("a node is short of memory, so the call may not add data");
+
+    private static final byte[] OVER_QUOTA =
+            Status.FULL.result("the namespace is over its quota, so the call may not add data");
 
     /** Equal calls, from the first that has not ended. */
     private static final class Line {
@@ -64,6 +69,7 @@ public final class OutcomeMaker {
     private long resultBytes;
     private long charge;
     private long wanted;
+    private long mostAddedByWaits = Long.MAX_VALUE;
 
     public OutcomeMaker(UserObject object, UserType code, Room room) {
         this.room = room;
@@ -75,6 +81,13 @@ public final class OutcomeMaker {
         triedThrough = object.triedThrough(code);
         for (NavigableSet<Long> alike : object.alikeCalls()) {
             (alike.first() <= triedThrough ? waiting : ready).add(new Line(object, alike));
+        }
+    }
+
+    /** A method that waits is let in when its namespace is over its quota, since most add nothing. This holds it to that. */
+    void keepToQuota(int quotaStep) {
+        if (quotaStep >= QuotaSteps.OVER) {
+            mostAddedByWaits = quotaStep >= QuotaSteps.PAST_ALL_GROWTH ? 0 : Room.SLIGHT_BYTES;
         }
     }
 
@@ -116,7 +129,8 @@ public final class OutcomeMaker {
             return;
         }
         ByteReader request = new ByteReader(line.request);
-        Program.Run run = program.run(code.name(), state, request.text(), request);
+        String method = request.text();
+        Program.Run run = program.run(code.name(), state, method, request);
         nanos += run.nanos();
         byte[] result = run.result();
         if (result == null) {
@@ -124,8 +138,10 @@ public final class OutcomeMaker {
             waiting.add(line);
             return;
         }
-        if (!room.holds(run.state().length - stateBefore.length, result.length)) {
-            line.result = NO_ROOM;
+        boolean passesQuota =
+                run.state().length - state.length > mostAddedByWaits && code.effectOf(method) == Effect.UPDATES;
+        if (passesQuota || !room.holds(run.state().length - stateBefore.length, result.length)) {
+            line.result = passesQuota ? OVER_QUOTA : NO_ROOM;
             line.sawState = state;
             end(line, false);
             return;

@@ -247,7 +247,9 @@ public class UserCalls implements CallHook {
             if (stored != null && stored.live instanceof UserObject object) {
                 UserType code = deployments.named(object.typeName());
                 if (object.lastCall() > object.triedThrough(code)) {
-                    begun.makers.put(address, new OutcomeMaker(object, code, room));
+                    OutcomeMaker maker = new OutcomeMaker(object, code, room);
+                    maker.keepToQuota(Objects.requireNonNull(namespaces.find(address.generation)).quotaStep);
+                    begun.makers.put(address, maker);
                     proposed.add(address);
                 }
             }

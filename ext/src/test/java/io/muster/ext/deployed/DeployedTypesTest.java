@@ -215,6 +215,16 @@ class DeployedTypesTest {
     }
 
     @Test
+    void aMethodThatWaitsCannotSwellItsObjectPastAQuota() {
+        range("deploy", 1, new byte[] {1}, Map.of("pot", Map.of("add", "changes", "swell", "waits", "take", "waits")));
+        call(Caller.generated(1, 1).in(7).call("pot", "p", "add", 5));
+        range("over-quota", new long[] {7});
+
+        assertThat(call(Caller.generated(1, 2).in(7).call("pot", "p", "swell"))).isEqualTo(Status.FULL);
+        assertThat(call(Caller.generated(1, 3).in(7).call("pot", "p", "take"))).isEqualTo(4L);
+    }
+
+    @Test
     void aSmallCallThatWouldSwellItsObjectPastTheRoomFails() {
         deploy(1);
         List<Long> tags = IntStream.range(0, 3)

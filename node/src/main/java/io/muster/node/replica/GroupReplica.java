@@ -6,6 +6,7 @@ import io.muster.node.entry.Commands;
 import io.muster.node.entry.LazyState;
 import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
+import io.muster.node.flow.SplitRoom;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
@@ -124,6 +125,13 @@ public final class GroupReplica {
                 return;
             }
         }
+    }
+
+    public boolean lacksRoomToSplit() {
+        return primary != null
+                && (isBusy()
+                        || !SplitRoom.suffices(
+                                primary.room(), state().view(), groups.all().size()));
     }
 
     public void split(int slot) {

@@ -3,15 +3,15 @@ package io.muster.placement.directory;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.LocalNode;
 import io.muster.protocol.Operation;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Slots;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,14 +29,20 @@ public final class NamespaceQuotas {
     private static final long SHORTEST_PERIOD_MILLIS = 40;
 
     private static final long LIFTED_PERIOD_MILLIS = 5000;
+
+    /** A group that has not answered for this long is taking no calls, so a further step need not wait for it. */
+    private static final long SILENT_MILLIS = 1000;
+
     private static final int QUOTAS_PER_MILLI = 100;
 
     private final LocalNode node;
     private final RepeatedCall asking;
     private final Map<Integer, Probe> probesByStart = new TreeMap<>();
     private final Map<Long, Long> totals = new HashMap<>();
+    private final Map<Long, Long> resultTotals = new HashMap<>();
+    private final Map<Long, Overrun> overruns = new HashMap<>();
     private Map<Long, Long> quotas = Map.of();
-    private Set<Long> over = Set.of();
+    private SortedMap<Long, Integer> over = new TreeMap<>();
     private boolean changed;
     private long periodMillis;
     private long askedAtIndex = -1;
@@ -78,21 +84,34 @@ public final class NamespaceQuotas {
         Set<Long> presumed = probesByStart.values().stream().allMatch(probe -> probe.answered)
                 ? Set.of()
                 : probesByStart.values().stream()
-                        .flatMap(probe -> probe.believedOver.stream())
+                        .flatMap(probe -> probe.believedOver.keySet().stream())
                         .collect(Collectors.toSet());
-        Set<Long> nowOver = new TreeSet<>();
+        SortedMap<Long, Integer> nowOver = new TreeMap<>();
         quotas.forEach((generation, quota) -> {
             long total = totals.getOrDefault(generation, 0L);
             if (quota != NamespaceDirectory.LIFTED && (total > quota || presumed.contains(generation))) {
-                nowOver.add(generation);
-                if (!over.contains(generation)) {
+                nowOver.put(generation, stepOf(generation, quota, total));
+                if (!over.containsKey(generation)) {
                     LOG.warn("Namespace {} is over its quota of {} bytes, and may not grow", generation, quota);
                 }
-            } else if (over.contains(generation)) {
+            } else if (over.containsKey(generation)) {
                 LOG.info("Namespace {} is within its quota again", generation);
             }
         });
         over = nowOver;
+        overruns.keySet().retainAll(over.keySet());
+    }
+
+    private int stepOf(long generation, long quota, long total) {
+        Overrun overrun = overruns.compute(
+                generation, (_, known) -> known == null || known.quota != quota ? new Overrun(quota) : known);
+        long silentBefore = node.nowMillis() - periodMillis - SILENT_MILLIS;
+        int inForce = probesByStart.values().stream()
+                .filter(probe -> probe.answered && probe.lookedAtMillis > silentBefore)
+                .mapToInt(probe -> probe.countedUnder.getOrDefault(generation, 0))
+                .min()
+                .orElse(0);
+        return overrun.step(total - resultTotals.getOrDefault(generation, 0L), inForce);
     }
 
     /** Longer in a large cluster, so that the work stays bounded: there a run also takes longer to fill the nodes. */
@@ -122,7 +141,11 @@ public final class NamespaceQuotas {
         private final RepeatedCall repeatedCall = new RepeatedCall(node, Operation.RANGE_TYPE);
         private final String start;
         private Map<Long, Long> held = Map.of();
-        private Set<Long> believedOver = Set.of();
+        private Map<Long, Long> heldResults = Map.of();
+        private Map<Long, Integer> believedOver = Map.of();
+        /** What it believed when it last counted. */
+        private Map<Long, Integer> countedUnder = Map.of();
+
         private boolean answered;
         private long lookedAtMillis;
 
@@ -135,8 +158,8 @@ public final class NamespaceQuotas {
                 return;
             }
             if (answered && !believedOver.equals(over)) {
-                Set<Long> told = over;
-                repeatedCall.call(start, "over-quota", List.of(toArray(told)), true, _ -> believedOver = told);
+                SortedMap<Long, Integer> told = over;
+                repeatedCall.call(start, "over-quota", List.of(QuotaSteps.list(told)), true, _ -> believedOver = told);
             } else if (!answered || node.nowMillis() >= lookedAtMillis + periodMillis) {
                 lookedAtMillis = node.nowMillis();
                 repeatedCall.call(start, "usage", List.of(toArray(quotas.keySet())), false, this::take);
@@ -145,12 +168,10 @@ public final class NamespaceQuotas {
 
         private void take(@Nullable Object answer) {
             Map<?, ?> usage = (Map<?, ?>) Objects.requireNonNull(answer);
-            held.forEach((generation, bytes) -> add(generation, -bytes));
-            held = zip(usage.get("namespaces"), usage.get("bytes"));
-            held.forEach(this::add);
-            believedOver = Arrays.stream((long[]) Objects.requireNonNull(usage.get("over")))
-                    .boxed()
-                    .collect(Collectors.toSet());
+            held = replace(totals, held, zip(usage.get("namespaces"), usage.get("bytes")));
+            heldResults = replace(resultTotals, heldResults, zip(usage.get("namespaces"), usage.get("results")));
+            believedOver = QuotaSteps.byGeneration((long[]) Objects.requireNonNull(usage.get("over")));
+            countedUnder = believedOver;
             answered = true;
             changed = true;
             int end = Math.toIntExact((Long) Objects.requireNonNull(usage.get("end")));
@@ -164,11 +185,18 @@ public final class NamespaceQuotas {
 
         private boolean hasJustPassedQuota(long generation) {
             return totals.getOrDefault(generation, 0L) > quotas.getOrDefault(generation, NamespaceDirectory.LIFTED)
-                    && !over.contains(generation);
+                    && !over.containsKey(generation);
         }
 
-        private void add(long generation, long bytes) {
-            totals.merge(generation, bytes, (sum, more) -> sum + more == 0 ? null : sum + more);
+        /** Returns the new part. */
+        private static Map<Long, Long> replace(Map<Long, Long> sums, Map<Long, Long> old, Map<Long, Long> part) {
+            old.forEach((generation, bytes) -> add(sums, generation, -bytes));
+            part.forEach((generation, bytes) -> add(sums, generation, bytes));
+            return part;
+        }
+
+        private static void add(Map<Long, Long> sums, long generation, long bytes) {
+            sums.merge(generation, bytes, (sum, more) -> sum + more == 0 ? null : sum + more);
         }
     }
 }

@@ -14,6 +14,8 @@ public record Directive(Kind kind, int subject, List<Integer> values) {
         START,
         /** The group is to split at this slot. */
         SPLIT,
+        /** The group is not to split after all, since its nodes have no room for that. */
+        KEEP_WHOLE,
         /** This node is to be the group's primary. */
         LEAD,
         /** The node is taken for dead. */

@@ -44,7 +44,12 @@ public record GroupPlacement(
 
     /** Whether no move or split is under way or waiting. */
     public boolean isSettled() {
-        return !moving && splitAt == NONE && target.equals(intended);
+        return isInPlace() && splitAt == NONE;
+    }
+
+    /** Whether no move is under way or waiting. */
+    public boolean isInPlace() {
+        return !moving && target.equals(intended);
     }
 
     /** The nodes that hold it or are meant to, the preferred primary first. */

@@ -46,6 +46,9 @@ public interface LocalNode {
     /** If this node is the primary of a group that owns the slot and is not moving, splits it there. */
     void split(int group, int slot);
 
+    /** Whether this node is the group's primary, and its replicas cannot spare the memory that a split would take. */
+    boolean lacksRoomToSplit(int group);
+
     /** Routes by this map from now on, and keeps it on disk. */
     void useMap(ClusterMap map);
 }

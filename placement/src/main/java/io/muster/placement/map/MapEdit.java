@@ -130,6 +130,7 @@ public final class MapEdit {
                     put(group(subject).splittingAt(order.values().getFirst(), version));
                 }
             }
+            case KEEP_WHOLE -> put(group(subject).splittingAt(GroupPlacement.NONE, version));
             case LEAD -> put(group(subject).ledBy(order.values().getFirst(), version));
             case GIVE_UP -> setState(member(subject), Member.State.DEAD);
             case REMOVE -> put(member(subject).as(subject, Member.State.REMOVED, version));

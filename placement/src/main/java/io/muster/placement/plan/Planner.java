@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * large plan is worked out over several steps.
  */
 public final class Planner {
-    /** How long placement waits for splits that make no progress, as those of a group that cannot serve do not. */
+    /** How long placement waits for splits that make no progress, as those of a group that cannot serve or lacks room do not. */
     private static final long SPLIT_PATIENCE_MILLIS = 5_000;
 
     /** Orders, and the version of the map that they were made from. */
@@ -95,7 +95,7 @@ public final class Planner {
                     .toList();
         }
         isStageUnderWay &= now - stageProgressAt < Moves.STALLED_MILLIS
-                && !map.groups().stream().allMatch(GroupPlacement::isSettled);
+                && !map.groups().stream().allMatch(GroupPlacement::isInPlace);
         if (isStageUnderWay) {
             List<Directive> due = moves.due(map, suspects.keySet(), now);
             stageProgressAt = due.isEmpty() ? stageProgressAt : now;

@@ -38,6 +38,9 @@ public interface StateView {
 
     Charges charges();
 
+    /** About the most that a split would add to {@link #bytes}. */
+    long bytesCopiedBySplit();
+
     long objectCount();
 
     long waiterCount();

@@ -85,6 +85,7 @@ public final class Dispatcher {
         try {
             TypeTable.Method method = types.methodOf(call);
             StoredObject found = find(space, key, call, method.type());
+            host.account.limitByQuota(space.quotaStep);
             host.account.admit(purposeOf(call, method, found));
             if (method.deletes()) {
                 delete(space, key, found, call, replies);
@@ -122,7 +123,8 @@ public final class Dispatcher {
         ObjectType type =
                 types.named(call.bytes(), call.type().offset(), call.type().length());
         StoredObject found = space.objectOf(call, key);
-        boolean mayCreate = host.rules().failsRoundsOnEveryRefusal() ? host.account.hasRoomForNotice() : !full;
+        boolean mayCreate =
+                host.rules().failsRoundsOnEveryRefusal() ? host.account.hasRoomForNotice(space.quotaStep) : !full;
         if (type == null || !host.rules().failsRounds() || (found == null && !mayCreate)) {
             return;
         }

@@ -6,6 +6,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.ResultPool;
@@ -41,6 +42,7 @@ final class RoomAccount {
     private boolean freeing;
     private boolean checkpoint;
     private boolean overQuota;
+    private int quotaStep;
     private boolean named;
     private long prepaid;
     private long reserved;
@@ -110,6 +112,11 @@ final class RoomAccount {
         return reserved > 0;
     }
 
+    /** Only a checkpoint can tell the steps apart. No entry before version 4 names a step past the first. */
+    void limitByQuota(int step) {
+        quotaStep = step;
+    }
+
     /** Throws {@link Refusal} if there is no room even for the call's record. */
     void admit(Purpose purpose) {
         checked = purpose != Purpose.UNCHECKED && rules().countsRoom();
@@ -138,8 +145,9 @@ final class RoomAccount {
     }
 
     /** Whether a small object may be made to tell others of a refusal. That may go as far as a small checkpoint. */
-    boolean hasRoomForNotice() {
-        return room.forRecords() == Room.NONE.forRecords() || room.forRecords() + 2 * reserveBytes() > 0;
+    boolean hasRoomForNotice(int step) {
+        return step < QuotaSteps.PAST_ALL_GROWTH
+                && (room.forRecords() == Room.NONE.forRecords() || room.forRecords() + 2 * reserveBytes() > 0);
     }
 
     boolean isChecking() {
@@ -275,7 +283,10 @@ final class RoomAccount {
     private boolean fits(long allData, long total) {
         long reserve = reserveBytes();
         if (checkpoint) {
-            return total <= room.forRecords() + (allData <= SMALL_CHECKPOINT_BYTES ? 2 * reserve : reserve);
+            boolean small = allData <= SMALL_CHECKPOINT_BYTES;
+            return total <= room.forRecords() + (small ? 2 * reserve : reserve)
+                    && (small || quotaStep < QuotaSteps.PAST_LARGE_CHECKPOINTS)
+                    && (allData < Dispatcher.NEW_OBJECT_BYTES || quotaStep < QuotaSteps.PAST_ALL_GROWTH);
         }
         if (freeing) {
             // An unnamed client's records go by themselves, so its calls can always empty a node.

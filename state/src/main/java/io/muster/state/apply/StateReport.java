@@ -80,6 +80,13 @@ record StateReport(
     }
 
     @Override
+    public long bytesCopiedBySplit() {
+        return namespaces.all().stream()
+                .mapToLong(NamespaceState::bytesCopiedBySplit)
+                .sum();
+    }
+
+    @Override
     public long objectCount() {
         return namespaces.objectCount();
     }

@@ -5,15 +5,15 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.IntervalSet;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Replies;
 import io.muster.state.core.SnapshotFormat;
 import io.muster.state.table.CopyOnWrite;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ public final class GroupNamespaces {
     private final TreeSet<NamespaceState> schedule =
             new TreeSet<>(Comparator.<NamespaceState>comparingLong(space -> space.scheduledAt)
                     .thenComparingLong(space -> space.generation));
-    private final LongSortedSet overQuota = new LongRBTreeSet();
+    private final SortedMap<Long, Integer> quotaSteps = new TreeMap<>();
     private @Nullable NamespaceState changing;
     private long bytes;
     private long objectCount;
@@ -71,7 +71,7 @@ public final class GroupNamespaces {
             NamespaceState space = find(generation);
             if (space == null) {
                 space = new NamespaceState(generation, clocks, snapshots);
-                space.overQuota = overQuota.contains(generation);
+                space.setQuotaStep(quotaSteps.getOrDefault(generation, 0));
                 byGeneration.put(generation, space);
             }
             changing = space;
@@ -86,23 +86,22 @@ public final class GroupNamespaces {
     }
 
     public long[] overQuota() {
-        return overQuota.toLongArray();
+        return QuotaSteps.list(quotaSteps);
     }
 
-    /** Replaces the set of generations that may not grow. */
+    /** Replaces the generations that may not grow, which are listed as {@link QuotaSteps} says. */
     public void setOverQuota(long[] generations) {
-        overQuota.clear();
-        Arrays.stream(generations)
-                .filter(generation -> !dropped.contains(generation))
-                .forEach(overQuota::add);
-        byGeneration.values().forEach(space -> space.overQuota = overQuota.contains(space.generation));
+        quotaSteps.clear();
+        quotaSteps.putAll(QuotaSteps.byGeneration(generations));
+        quotaSteps.keySet().removeIf(dropped::contains);
+        byGeneration.values().forEach(space -> space.setQuotaStep(quotaSteps.getOrDefault(space.generation, 0)));
     }
 
     /** Leaves the namespace itself as it is, because an open snapshot may still be reading it. */
     public void drop(long generation, Replies replies) {
         settle();
         dropped.add(generation);
-        overQuota.remove(generation);
+        quotaSteps.remove(generation);
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
             snapshots.onRemoved(space.countedBytes);
@@ -151,7 +150,7 @@ public final class GroupNamespaces {
     public GroupNamespaces splitOff(int firstSlot) {
         GroupNamespaces upper = new GroupNamespaces(clocks.copy(), snapshots.forChild());
         dropped.copyTo(upper.dropped);
-        upper.overQuota.addAll(overQuota);
+        upper.quotaSteps.putAll(quotaSteps);
         for (NamespaceState space : all()) {
             change(space.generation).splitOff(firstSlot, upper.change(space.generation));
         }

@@ -1,7 +1,9 @@
 package io.muster.state.namespace;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
 import io.muster.state.core.GroupClocks;
+import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Client;
 import io.muster.state.records.Clients;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class NamespaceState {
     private static final int OVERHEAD_BYTES = 1200;
 
+    /** Without its records. A step's name is made of two. */
+    private static final int MOST_BYTES_PER_CLIENT = 256 + 2 * Limits.MAX_NAME_BYTES;
+
     public final long generation;
     public final KeyTable<StoredObject> objects = new KeyTable<>();
     public final WaitingRoom room = new WaitingRoom();
@@ -22,6 +27,9 @@ public final class NamespaceState {
 
     /** Whether it refuses growth and named clients' new records, as a full node does. */
     public boolean overQuota;
+
+    /** How far over it is, as {@link QuotaSteps} counts. */
+    public int quotaStep;
 
     /** Null until a round has ended. */
     @Nullable
@@ -49,6 +57,11 @@ public final class NamespaceState {
         return roundTimes;
     }
 
+    void setQuotaStep(int step) {
+        quotaStep = step;
+        overQuota = step >= QuotaSteps.OVER;
+    }
+
     boolean isEmpty() {
         return !sealed && objects.size() == 0 && clients.table.size() == 0;
     }
@@ -56,6 +69,11 @@ public final class NamespaceState {
     public long bytes() {
         long history = roundTimes == null ? 0 : roundTimes.bytes();
         return isEmpty() ? 0 : OVERHEAD_BYTES + history + objects.bytes() + clients.bytes() + room.bytes();
+    }
+
+    /** Its clients' records are only moved, but are counted here unless there are many for each. */
+    public long bytesCopiedBySplit() {
+        return OVERHEAD_BYTES + Math.min(clients.table.bytes(), (long) MOST_BYTES_PER_CLIENT * clients.table.size());
     }
 
     /** The group time of its next alarm or review. Time stands still in a sealed namespace. */

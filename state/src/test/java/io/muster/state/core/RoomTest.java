@@ -1,6 +1,7 @@
 package io.muster.state.core;
 
 import static io.muster.state.Caller.generated;
+import static io.muster.state.Caller.logged;
 import static io.muster.state.Caller.named;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -215,6 +216,25 @@ class RoomTest {
         assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(Status.LATER);
         allow(new Room(group.state.view().charges().total(), -25 * MIB, -17 * MIB, false));
         assertThat(group.call(generated(2, 1).call("queue", "q", "poll"))).isEqualTo(new byte[MIB]);
+    }
+
+    @Test
+    void aNamespaceThatIsFarOverItsQuotaTakesOnlySmallCheckpointsAndThenOnlyThoseThatAddNothing() {
+        group.send(logged().call("$range", "0", "over-quota", new long[] {7}));
+        assertThat(checkpoint(group, "a", 1, MIB)).isNull();
+
+        group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7}));
+        assertThat(checkpoint(group.restored(), "b", 1, MIB)).isEqualTo(Status.NO_ROOM);
+        assertThat(checkpoint(group, "b", 1, 100)).isNull();
+
+        group.send(logged().call("$range", "0", "over-quota", new long[] {7, 7, 7}));
+        assertThat(checkpoint(group.restored(), "c", 1, 100)).isEqualTo(Status.NO_ROOM);
+        assertThat(checkpoint(group, "a", 200, MIB)).isNull();
+    }
+
+    private static Object checkpoint(Replica replica, String worker, long sequence, int bytes) {
+        return replica.call(
+                named(worker, sequence).in(7).call("checkpoint", worker, "save", sequence, new byte[bytes]));
     }
 
     @Test

@@ -1,9 +1,10 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.muster.placement.map.ReplicaReport;
+import io.muster.client.Namespace;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
@@ -14,6 +15,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +70,55 @@ class MemoryStoriesTest extends Story {
         Answer larger = writer.call(ModelRequest.of("value", "v", "compare-and-set", "x".repeat(4 << 20), 1));
 
         assertThat(resultOf(larger).status()).isEqualTo(Status.FULL);
+    }
+
+    @Test
+    void aPartyThatItsNodeTurnsAwayHearsSoOnlyOnceItsRoundHasFailed() {
+        Answer other = receive(clientOf(b));
+        world.runFor(SECOND);
+        b.crash();
+        c.crash();
+        Answer root = writer.follow(writer.muster().allreduce("model", 2).broadcastAsync(0, 0, 0, new byte[4 << 20]));
+        assertNoAnswerFor(2 * SECOND, root);
+
+        b.start();
+        c.start();
+        assertThat(resultOf(root).status()).isEqualTo(Status.FULL);
+        a.crash();
+        assertThat(resultOf(other).status()).isEqualTo(Status.ABORTED);
+    }
+
+    private static Answer receive(SimulatedClient party) {
+        return party.follow(party.muster().allreduce("model", 2).broadcastAsync(1, 0, 0, null));
+    }
+
+    @Test
+    void checkpointsTakeANamespaceOnlySoFarPastItsQuota() {
+        long quota = 1 << 20;
+        CompletableFuture<Namespace> made = writer.muster().namespaces().createAsync("run", null, quota);
+        within(SECOND, made::isDone);
+        int worker = 0;
+        for (int bytes : List.of(100_000, 3000)) {
+            int first = worker;
+            while (checkpoint(made.join(), "worker-" + worker++, bytes) == Status.OK) {
+                world.runFor(100 * MILLISECOND);
+                assertThat(bytesOn(a)).isLessThan(2 * quota);
+            }
+            assertThat(worker - first).as("checkpoints of %d bytes", bytes).isGreaterThan(10);
+            world.runFor(SECOND);
+        }
+        assertThat(bytesOn(a)).isGreaterThan(quota * 19 / 16);
+        assertThat(checkpoint(made.join(), "worker-0", 100_000))
+                .as("one that adds nothing")
+                .isEqualTo(Status.OK);
+    }
+
+    private Status checkpoint(Namespace namespace, String name, int bytes) {
+        SimulatedClient worker = cluster.connectAs(name, namespace);
+        CompletableFuture<?> resumed = worker.muster().resumeAsync();
+        within(SECOND, resumed::isDone);
+        return resultOf(worker.follow(worker.muster().checkpointAsync(new byte[bytes])))
+                .status();
     }
 
     @Test
@@ -155,9 +206,5 @@ class MemoryStoriesTest extends Story {
         IntStream.range(from, to)
                 .forEach(i ->
                         assertReturns(writer.call(ModelRequest.of("value", prefix + "v" + i, "set", VALUE)), null));
-    }
-
-    private static long bytesOn(Machine machine) {
-        return machine.replicas().stream().mapToLong(ReplicaReport::bytes).sum();
     }
 }

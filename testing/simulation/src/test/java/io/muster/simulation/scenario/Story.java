@@ -172,6 +172,10 @@ abstract class Story {
         return world.tally().of(moment.description());
     }
 
+    static long bytesOn(Machine machine) {
+        return machine.replicas().stream().mapToLong(ReplicaReport::bytes).sum();
+    }
+
     ReplicaReport replicaOn(Machine machine) {
         return machine.replica(GROUP).orElseThrow();
     }
