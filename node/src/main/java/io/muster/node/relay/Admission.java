@@ -17,6 +17,7 @@ import io.muster.state.apply.Fences;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a relay passes a call on. What it lets through can be parsed by every replica. */
@@ -106,7 +107,7 @@ final class Admission {
         }
         boolean mayHaveRun = call.kind() == CallHeader.GENERATED && call.isRetry();
         if (call.argumentsLength() > home.largestCallBytes() && !call.isSystem() && !call.isRead() && !mayHaveRun) {
-            return refusalForSize(call, call.argumentsLength(), role);
+            return refusalForSize(call, call.argumentsLength());
         }
         return call.kind() == CallHeader.GENERATED && needsAnotherStamp(call) ? STALE : null;
     }
@@ -130,25 +131,43 @@ final class Admission {
         return !home.knowsClusterTime() || Math.abs(call.stamp() - home.clusterTime()) > staleStampMillis;
     }
 
-    /** For a call or chain of which only the start has been read. */
-    byte[] refusalUnread(ByteReader start, boolean chained, int bytes, Role role) {
+    /**
+     * For a call or chain of which only the start has been read. This heap could never take it, so even a named party's
+     * refusal fails its round.
+     */
+    void refuseUnread(
+            ByteReader start, boolean chained, int bytes, Role role, Runnable stuck, Consumer<byte[]> answer) {
         int length = chained ? start.i32() & ~Frames.BESIDE_NEXT : bytes;
         CallView first = new CallView().wrap(start.array(), start.position(), Math.min(length, start.remaining()));
-        return refusalForSize(first, bytes, role);
+        byte[] refusal = refusalForSize(first, bytes);
+        if (!tellsOthersFirst(first, refusal, role, stuck, answer)) {
+            answer.accept(refusal);
+        }
+    }
+
+    /**
+     * If the call is a contribution to an allreduce, fails its round and returns true. The refusal is then answered once
+     * that is in the log, since the other parties would wait for ever if this node died in between.
+     */
+    boolean tellsOthersFirst(CallView call, byte[] refusal, Role role, Runnable stuck, Consumer<byte[]> answer) {
+        ByteWriter notice =
+                RefusedParty.notice(call, new String(refusal, 1, refusal.length - 1, StandardCharsets.UTF_8));
+        if (notice == null || role.isRevoked() || refusalOfRun(call, role) != null) {
+            return false;
+        }
+        ownCalls.callOnce(
+                call.namespace(),
+                CallHeader.NO_WAIT_LIMIT,
+                notice,
+                stuck,
+                told -> answer.accept(Status.of(told[0]) == Status.NOT_SENT ? told : refusal));
+        return true;
     }
 
     /** A retry may have run already, so only its group can tell an unnamed client that it did not. */
-    private byte[] refusalForSize(CallView call, int bytes, Role role) {
-        String cause = "a node's heap is too short of room for a call of " + bytes + " bytes";
-        if (call.kind() != CallHeader.GENERATED || call.isRetry()) {
-            return Status.NO_ROOM.result(cause);
-        }
-        // The other parties of an allreduce would wait for this call for ever.
-        ByteWriter notice = RefusedParty.notice(call, cause);
-        if (notice != null && !role.isRevoked() && refusalOfRun(call, role) == null) {
-            ownCalls.callOnce(call.namespace(), CallHeader.NO_WAIT_LIMIT, notice, () -> {}, _ -> {});
-        }
-        return Status.FULL.result(cause);
+    private static byte[] refusalForSize(CallView call, int bytes) {
+        Status status = call.kind() != CallHeader.GENERATED || call.isRetry() ? Status.NO_ROOM : Status.FULL;
+        return status.result("a node's heap is too short of room for a call of " + bytes + " bytes");
     }
 
     /** Of the system's calls, a run has only its workers' fences, and those by which a client finds its namespace. */

@@ -113,7 +113,7 @@ final class CallRunner {
         }
         if (refusal == null) {
             passOn(call, session);
-        } else {
+        } else if (Status.of(refusal[0]) != Status.FULL || !holdsRefusal(call, refusal)) {
             if (!home.isServing() && call.slot >= 0) {
                 relay.sessions.tellToMoveOn(session);
             } else if (refusal == Admission.STALE) {
@@ -122,6 +122,23 @@ final class CallRunner {
             end(call, refusal, 0, refusal.length);
         }
         view.release();
+    }
+
+    /** Returns whether the call that the view is on must wait for its refusal, as a call for the node itself would. */
+    private boolean holdsRefusal(ClientCall call, byte[] refusal) {
+        pending.tag(call, false);
+        long tag = call.tag;
+        TaskPort port = relay.tasks;
+        if (!admission.tellsOthersFirst(
+                view, refusal, call.session().role(), () -> port.moveOn(tag), result -> port.answer(tag, result))) {
+            return false;
+        }
+        call.isRead = false;
+        call.leaseHolder = 0;
+        call.setMayBeRepeat(false);
+        call.meterNote = meter.began(view);
+        port.keepAtHome(call);
+        return true;
     }
 
     void onReply(long tag, byte[] bytes, int offset, int length) {

@@ -83,7 +83,13 @@ public final class Session {
             }
             long requestId = in.varint();
             unanswered++;
-            turnBack(requestId, relay.admission.refusalUnread(in, type == Frames.CHAIN, length, role));
+            relay.admission.refuseUnread(
+                    in,
+                    type == Frames.CHAIN,
+                    length,
+                    role,
+                    () -> relay.sessions.tellToMoveOn(this),
+                    refusal -> turnBack(requestId, refusal));
             endGrant();
         } catch (MalformedException e) {
             sayGoodbye(Status.MALFORMED, "not Muster's protocol: " + e.getMessage());

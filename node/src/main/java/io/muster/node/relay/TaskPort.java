@@ -49,10 +49,15 @@ final class TaskPort implements BatcherPort {
             return false;
         }
         batchers.accept(view, this, call.tag, session::isClosed);
+        keepAtHome(call);
+        return true;
+    }
+
+    /** The call waits without its bytes for an {@link #answer}. */
+    void keepAtHome(ClientCall call) {
         call.stayHome(relay.home.nowMillis());
         call.dropCurrent();
         relay.pending.charge(call, Share.WAITING);
-        return true;
     }
 
     void turn() {

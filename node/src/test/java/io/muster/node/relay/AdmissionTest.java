@@ -8,6 +8,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,31 +17,67 @@ class AdmissionTest {
 
     private final ScriptedHome home = new ScriptedHome(1 << 20);
 
+    private final List<Status> answers = new ArrayList<>();
+
     @Test
-    void anAllreduceIsToldOfAPartyWhoseCallIsTooLargeToRead() {
-        refuse("allreduce", runIn(NAMESPACE));
+    void aPartyWhoseCallIsTooLargeToReadHearsSoOnlyOnceItsAllreduceHas() {
+        refuse(unnamed(), "allreduce", runIn(NAMESPACE));
         assertThat(home.forwarded).hasSize(1);
+        assertThat(answers).isEmpty();
+
+        answerTheNotice();
+        assertThat(answers).containsExactly(Status.FULL);
+    }
+
+    @Test
+    void soDoesANamedPartySinceItsRerunWouldBeRefusedToo() {
+        ByteWriter named = new ByteWriter();
+        CallHeader.named(named, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, 1, 0);
+        refuse(named, "allreduce", Role.CLIENT);
+        assertThat(home.forwarded).hasSize(1);
+
+        answerTheNotice();
+        assertThat(answers).containsExactly(Status.NO_ROOM);
     }
 
     @Test
     void nothingIsSentForAnotherTypeOrToAnotherRunsNamespace() {
-        refuse("own", Role.CLIENT);
-        refuse("allreduce", runIn(NAMESPACE + 1));
+        refuse(unnamed(), "own", Role.CLIENT);
+        refuse(unnamed(), "allreduce", runIn(NAMESPACE + 1));
         assertThat(home.forwarded).isEmpty();
+        assertThat(answers).containsExactly(Status.FULL, Status.FULL);
     }
 
     private Role runIn(long namespace) {
         return new Role(Role.Rank.CLIENT, new Role.Run(home.clusterId(), "run", namespace), () -> false);
     }
 
-    private void refuse(String type, Role role) {
-        ByteWriter start = new ByteWriter();
-        CallHeader.generated(start, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, 0);
+    private static ByteWriter unnamed() {
+        ByteWriter header = new ByteWriter();
+        CallHeader.generated(header, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, 1, 1, 1, 1, 0);
+        return header;
+    }
+
+    private void refuse(ByteWriter start, String type, Role role) {
         Operation.begin(start, type, "a", "allgather");
         List.of(3, 1, 0).forEach(number -> Values.write(start, number));
         start.u8(Values.BYTES).varint(40 << 20);
-        byte[] refusal = home.relay.admission.refusalUnread(new ByteReader(start.toArray()), false, 40 << 20, role);
-        assertThat(Status.of(refusal[0])).isEqualTo(Status.FULL);
+        home.relay.admission.refuseUnread(
+                new ByteReader(start.toArray()),
+                false,
+                40 << 20,
+                role,
+                () -> {},
+                result -> answers.add(Status.of(result[0])));
+        turn();
+    }
+
+    private void answerTheNotice() {
+        home.answerAll(Status.BAD_ARGUMENT.result("the round has failed"));
+        turn();
+    }
+
+    private void turn() {
         home.now++;
         home.relay.turn();
         home.relay.turn();
