@@ -105,7 +105,7 @@ final class Controller {
                             "group {} goes to node {} to even out load",
                             order.subject(),
                             order.values().getFirst());
-                case INTEND, START, SPLIT -> LOG.debug("{}", order);
+                case INTEND, START, SPLIT, KEEP_WHOLE -> LOG.debug("{}", order);
             }
         }
     }

@@ -13,9 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Steers the groups that this node is primary of towards the map, and tells the directory when one gets there. */
 final class Primaries {
+    private static final Logger LOG = LoggerFactory.getLogger(Primaries.class);
+
     /** Outlasts the dials and retransmissions that other nodes began while the preferred node was cut off. */
     private static final long CALM_MILLIS = 2_000;
 
@@ -107,6 +111,7 @@ final class Primaries {
         boolean movesAreDone = map.header().planned() && map.groups().stream().allMatch(GroupPlacement::isInPlace);
         seen.shortOfRoomSince = movesAreDone ? Math.min(seen.shortOfRoomSince, now) : Long.MAX_VALUE;
         if (now - seen.shortOfRoomSince >= ROOM_PATIENCE_MILLIS && declining.isFree()) {
+            LOG.warn("group {} is not split, since its nodes lack the memory for that", group.id());
             byte[] order = Directive.encode(List.of(Directive.of(Directive.Kind.KEEP_WHOLE, group.id())));
             declining.write(Directory.DECIDE, List.of(map.version(), order), _ -> {});
         }

@@ -16,7 +16,7 @@ public final class SplitRoom {
 
     private SplitRoom() {}
 
-    /** @param offered the least that the group's replicas offer */
+    /** Takes the least that the replicas offer. */
     public static boolean suffices(Room offered, StateView state, int groupsOnNode) {
         long share = Math.min(
                 offered.ceiling() - state.charges().total(), offered.forRecords() / TAKEN_ONE_IN / groupsOnNode);
