@@ -64,11 +64,11 @@ class ChainTest {
     void theCallsTakeConsecutiveNumbersAndEachGetsItsOwnResult() {
         var chain = ada.chainAsync(this::round);
         Received node = sent("ada#1", "ada#2", "ada#3");
-        assertNextCallIs("ada#3");
         node.answer(5);
         node.answer(0);
         assertThat(chain).isNotDone();
         node.answer(12);
+        assertNextCallIs("ada#3");
 
         assertThat(chain).isCompletedWithValue(12L);
         assertThat(links).map(CompletableFuture::join).containsExactly(5L, 0L, 12L);
@@ -105,11 +105,11 @@ class ChainTest {
 
         assertDidNotHappen(chain, Status.OVERFLOW);
         links.forEach(link -> assertDidNotHappen(link, Status.OVERFLOW));
-        assertNextCallIs("ada#3");
+        assertNextCallIs("ada#2");
     }
 
     @Test
-    void aBrokenChainSaysHowFarItGotAndUsesUpAllItsNumbers() {
+    void aBrokenChainSaysHowFarItGotAndUsesTheNumbersOfTheCallsThatBegan() {
         var chain = ada.chainAsync(this::round);
         Received node = sent("ada#1", "ada#2", "ada#3");
         node.answer(5);

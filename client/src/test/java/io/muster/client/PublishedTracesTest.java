@@ -38,8 +38,9 @@ class PublishedTracesTest {
 
     static Stream<Named<List<String>>> traces() throws IOException {
         return Stream.of(
-                        Files.readString(Path.of("../docs/protocol-traces.txt")).split("\ntrace "))
-                .skip(1)
+                        Files.readString(Path.of("../docs/protocol-traces.txt")),
+                        Files.readString(Path.of("src/test/resources/further-traces.txt")))
+                .flatMap(text -> Stream.of(text.split("\ntrace ")).skip(1))
                 .map(trace -> trace.strip().lines().toList())
                 .map(lines -> Named.of(lines.get(0), lines.subList(1, lines.size())));
     }
@@ -125,6 +126,9 @@ class PublishedTracesTest {
     }
 
     private static Object value(String word) {
+        if (word.contains(",")) {
+            return Stream.of(word.split(",")).map(PublishedTracesTest::value).toList();
+        }
         String[] parts = word.split("=", 2);
         return switch (parts[0]) {
             case "true", "false" -> Boolean.valueOf(word);
@@ -142,7 +146,8 @@ class PublishedTracesTest {
                         Stream.of(identity + (view.isRetry() ? "*" : ""), view.type(), view.name(), view.method()),
                         call.arguments().stream())
                 .map(part -> part instanceof byte[] bytes ? new String(bytes, UTF_8) : part.toString())
-                .collect(joining(" "));
+                .collect(joining(" "))
+                .replaceFirst("(reacquire \\S+) [0-9]+", "$1 ATTEMPT");
     }
 
     private static String describe(Position at) {

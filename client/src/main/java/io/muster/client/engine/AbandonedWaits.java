@@ -1,54 +1,92 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Status;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Waits under generated ids whose callers gave up. They stay under way, since their arrivals still count, and the next
- * equal request takes one over, or its result if that has come.
+ * equal request takes one over, or its result if that has come. One leaves only when a caller has taken it over, its
+ * group has said that it came to nothing, or what it took has been given back or deleted.
  */
 final class AbandonedWaits {
-    private final Map<Payload, Deque<Call>> byOperation = new HashMap<>();
+    final Parties parties = new Parties();
+    private final Map<Payload, List<Call>> byOperation = new HashMap<>();
+
+    /** By object, the hashes of the named parties' arrivals that may count although no caller has been told so. */
+    private final Map<String, Set<Integer>> unanswered = new HashMap<>();
 
     void add(Call call) {
+        mayCount(call);
         if (isWorthKeeping(call)) {
-            byOperation
-                    .computeIfAbsent(call.payload, key -> new ArrayDeque<>(1))
-                    .add(call);
+            byOperation.computeIfAbsent(call.payload, key -> new ArrayList<>(1)).add(call);
+        } else {
+            parties.left(call, false);
         }
     }
 
     void answered(Call call) {
         if (!isWorthKeeping(call)) {
-            byOperation.computeIfPresent(call.payload, (key, waits) -> {
-                waits.remove(call);
-                return waits.isEmpty() ? null : waits;
-            });
+            remove(call);
+            parties.left(call, false);
         }
     }
 
+    /** The wait that an equal request on this thread takes over. */
     @Nullable
     Call take(Payload operation) {
-        Deque<Call> waits = byOperation.isEmpty() ? null : byOperation.get(operation);
+        List<Call> waits = byOperation.isEmpty() ? null : byOperation.get(operation);
         if (waits == null) {
             return null;
         }
-        if (waits.size() == 1) {
-            byOperation.remove(operation);
+        Call call = operation.current().effect == MethodEffect.ARRIVAL ? parties.repeatedAmong(waits) : waits.get(0);
+        if (call != null) {
+            remove(call);
         }
-        return waits.remove();
+        return call;
+    }
+
+    List<Call> onObjectOf(EncodedOperation operation) {
+        return byOperation.values().stream()
+                .flatMap(List::stream)
+                .filter(wait -> wait.payload.current().object.equals(operation.object)
+                        && wait.payload.current().type.equals(operation.type))
+                .sorted(Comparator.comparingLong(wait -> -wait.requestId))
+                .toList();
+    }
+
+    /** Takes note of a call whose outcome its caller was not told. */
+    void mayCount(Call call) {
+        if (call.effect() == MethodEffect.NAMED_ARRIVAL && call.kind.waits()) {
+            unanswered
+                    .computeIfAbsent(call.payload.current().object, key -> new HashSet<>())
+                    .add(call.payload.hashCode());
+        }
+    }
+
+    /** Whether it is a named party's arrival that an earlier call may have made. */
+    boolean repeatsArrival(Call call) {
+        Set<Integer> hashes = unanswered.isEmpty() ? null : unanswered.get(call.payload.current().object);
+        return hashes != null && hashes.contains(call.payload.hashCode());
+    }
+
+    private void remove(Call call) {
+        byOperation.computeIfPresent(call.payload, (key, waits) -> {
+            waits.remove(call);
+            return waits.isEmpty() ? null : waits;
+        });
     }
 
     /** Forgets the waits that have results, and returns the calls that give back what they took. */
     List<Call> giveBack() {
         List<Call> undoing = new ArrayList<>();
-        for (Deque<Call> waits : byOperation.values()) {
+        for (List<Call> waits : byOperation.values()) {
             for (Call wait : waits) {
                 Result result = wait.result;
                 if (result != null
@@ -59,7 +97,7 @@ final class AbandonedWaits {
             }
             waits.removeIf(wait -> wait.result != null);
         }
-        byOperation.values().removeIf(Deque::isEmpty);
+        byOperation.values().removeIf(List::isEmpty);
         return undoing;
     }
 
@@ -72,17 +110,18 @@ final class AbandonedWaits {
 
     /** A caller that has deleted an object means its next wait for the new one. */
     void succeeded(Call call) {
-        if (byOperation.isEmpty()
-                || !(call.payload instanceof SingleOperation)
-                || call.effect() != MethodEffect.DELETE) {
-            return;
+        for (Call wait : call.outdates) {
+            if (wait.result != null && wait.requestId < call.requestId) {
+                remove(wait);
+                parties.left(wait, false);
+            }
         }
-        String object = call.payload.current().object;
-        for (Deque<Call> waits : byOperation.values()) {
-            waits.removeIf(wait -> wait.requestId < call.requestId
-                    && wait.payload.current().object.equals(object));
+        if (!unanswered.isEmpty()) {
+            unanswered.computeIfPresent(call.payload.current().object, (object, hashes) -> {
+                hashes.remove(call.payload.hashCode());
+                return hashes.isEmpty() || call.effect() == MethodEffect.DELETE ? null : hashes;
+            });
         }
-        byOperation.values().removeIf(Deque::isEmpty);
     }
 
     /** A wait that came to nothing, or that can simply be made again, leaves no result to hand on. */

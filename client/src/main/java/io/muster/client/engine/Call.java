@@ -8,14 +8,19 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A call as the cluster knows it. It can outlive the request that began it, and be taken up by another. */
 final class Call {
     private static final long BOOKKEEPING_BYTES = 256;
     private static final int MOST_HEADER_BYTES = 2 * Limits.MAX_NAME_BYTES + 128;
+
+    private static final Position[] NO_POSITIONS = {};
 
     /** Who the cluster is told is calling. */
     enum Identity {
@@ -62,6 +67,7 @@ final class Call {
     Stage stage = Stage.OVER;
     long requestId;
     long waitLimitAt = NEVER;
+    long enforceLimitAt = NEVER;
     long resendAt;
     int timesTurnedBack;
     boolean wasSent;
@@ -77,8 +83,9 @@ final class Call {
     private int nonce;
     private boolean hasAttempt;
 
-    /** In program order: where the call, or each of its chain that was still to be made, stands. */
-    List<Position> positions = List.of();
+    /** In program order: where the call, or each of its chain that was still to be made, stands. Empty until its turn. */
+    @Nullable
+    Position[] positions = NO_POSITIONS;
 
     /** It is held until these are settled, and holds back its followers in turn. */
     List<Call> prerequisites = List.of();
@@ -92,6 +99,19 @@ final class Call {
     /** Set in both calls while one asks whether the other's result still holds. */
     @Nullable
     Confirmation confirmation;
+
+    /** Set if it is one of the calls that raise that. */
+    @Nullable
+    Fence fence;
+
+    /** Set while it is an anonymous arrival whose release no caller has been given. */
+    Parties.@Nullable Arrival arrival;
+
+    /** If it is a delete: the waits for its object that had been given up before it. */
+    List<Call> outdates = List.of();
+
+    /** Whether every other call waits for it. */
+    boolean goesFirst;
 
     /** Whether a later request than the one that began it has taken it over. */
     boolean resumed;
@@ -137,8 +157,30 @@ final class Call {
     /** Equal for all copies of one named call. */
     Object place() {
         return identity == Identity.PROGRAM_ORDER
-                ? positions
+                ? Arrays.asList(positions)
                 : step == null ? sequence : HexFormat.of().formatHex(step);
+    }
+
+    boolean changesAt(int index) {
+        Position position = positions[index];
+        return position != null && position.isChange();
+    }
+
+    /** The other is not to be sent until this one has an outcome. */
+    void holdBack(Call follower) {
+        followers = with(followers, follower);
+        follower.prerequisites = with(follower.prerequisites, this);
+    }
+
+    private static List<Call> with(List<Call> calls, Call added) {
+        List<Call> more = calls.isEmpty() ? new ArrayList<>() : calls;
+        more.add(added);
+        return more;
+    }
+
+    /** Which attempt of its client a named call's copies belong to. */
+    long attempt() {
+        return Integer.toUnsignedLong(nonce);
     }
 
     void forgetIdentity() {
@@ -219,7 +261,7 @@ final class Call {
         } else if (id != null) {
             CallHeader.generated(out, flags, namespace, limit, id.high, id.low, sequence, id.floor(), stamp);
         } else if (identity == Identity.PROGRAM_ORDER) {
-            Position position = positions.get(placeInChain - (payload.length() - positions.size()));
+            Position position = Objects.requireNonNull(positions[placeInChain]);
             CallHeader.positional(out, flags, namespace, limit, program.name(), position);
         } else if (step != null) {
             CallHeader.step(out, flags, namespace, limit, program.name(), step);

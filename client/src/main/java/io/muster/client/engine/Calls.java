@@ -7,10 +7,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that have no outcome yet, in the order in which they were made, and where each one's latest copy is. */
 final class Calls {
+    /** By this long after a wait's limit, its group has usually said so. */
+    private static final long LIMIT_GRACE = 200 * Time.MILLIS;
+
     private final CallTable byRequestId = new CallTable();
     private final Deque<Call> queued = new ArrayDeque<>(2);
 
@@ -93,13 +97,24 @@ final class Calls {
         }
     }
 
-    /** From now on its copies take it back. A new request id keeps the replies to earlier copies out of it. */
+    /** From now on its copies take it back. */
     void withdraw(Call call) {
+        call.withdrawing = true;
+        sendAfresh(call);
+    }
+
+    /** A new request id keeps the replies to earlier copies out of it. */
+    void sendAfresh(Call call) {
         hold(call);
         byRequestId.remove(call);
         bytes -= call.weight();
-        call.withdrawing = true;
         add(call);
+    }
+
+    /** It may be waiting under another limit than its request's. If so, a copy that has no time left will end it. */
+    void enforceLimit(Call call) {
+        call.enforceLimitAt = Objects.requireNonNull(call.request).waitLimitAt + LIMIT_GRACE;
+        dueBy(call.enforceLimitAt);
     }
 
     @Nullable
@@ -177,10 +192,16 @@ final class Calls {
     /** Queues the calls whose pause is over, and returns the requests whose deadline has passed. */
     List<Request<?>> review(long now) {
         List<Request<?>> overdue = new ArrayList<>();
+        List<Call> pastLimit = new ArrayList<>(0);
         due = NEVER;
         for (Call call = byRequestId.oldest(); call != null; call = call.newer) {
             if (call.stage == Stage.BACKING_OFF) {
                 sendAgainAfter(call, Math.max(0, call.resendAt - now), now);
+            }
+            if (now < call.enforceLimitAt) {
+                dueBy(call.enforceLimitAt);
+            } else {
+                pastLimit.add(call);
             }
             Request<?> request = call.request;
             if (request != null) {
@@ -194,12 +215,22 @@ final class Calls {
                 }
             }
         }
+        for (Call call : pastLimit) {
+            call.enforceLimitAt = NEVER;
+            if (call.stage == Stage.SENT && now >= call.waitLimitAt) {
+                sendAfresh(call);
+            }
+        }
         return overdue;
     }
 
     private void enqueue(Call call) {
         call.stage = Stage.QUEUED;
         call.shortcut = null;
-        (call.isBulk() ? queuedBulk : queued).add(call);
+        if (call.goesFirst) {
+            queued.addFirst(call);
+        } else {
+            (call.isBulk() ? queuedBulk : queued).add(call);
+        }
     }
 }

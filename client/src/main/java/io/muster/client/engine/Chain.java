@@ -46,9 +46,10 @@ final class Chain implements Payload {
         return operations[index];
     }
 
+    /** The last, once all have succeeded. */
     @Override
     public EncodedOperation current() {
-        return operations[progress.current()];
+        return operations[Math.min(progress.current(), operations.length - 1)];
     }
 
     @Override
@@ -64,6 +65,16 @@ final class Chain implements Payload {
     @Override
     public int doneCount() {
         return progress.doneCount();
+    }
+
+    @Override
+    public boolean isDone(int index) {
+        return progress.isDone(index);
+    }
+
+    @Override
+    public int begunCount() {
+        return Math.min(progress.lastBesideCurrent() + 1, operations.length);
     }
 
     @Override

@@ -35,6 +35,14 @@ final class ChainProgress {
         return done.cardinality();
     }
 
+    boolean isDone(int call) {
+        return done.get(call);
+    }
+
+    int lastBesideCurrent() {
+        return besideNext.nextClearBit(current);
+    }
+
     /** The next call that has yet to succeed. */
     int nextAfter(int call) {
         return done.nextClearBit(call + 1);
@@ -100,7 +108,7 @@ final class ChainProgress {
         return Objects.requireNonNull(answers[deciding]);
     }
 
-    private void succeed(int call, @Nullable Object value) {
+    void succeed(int call, @Nullable Object value) {
         done.set(call);
         succeeded[call] = new Result(Status.OK, value, "");
     }

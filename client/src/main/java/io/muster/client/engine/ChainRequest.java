@@ -2,6 +2,7 @@ package io.muster.client.engine;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ final class ChainRequest<T> extends Request<T> {
     boolean failWithdrawn(Throwable cause) {
         deliverLinks(cause);
         return super.failWithdrawn(cause);
+    }
+
+    @Override
+    boolean completeWithdrawn(T value) {
+        deliverLinks(new CancellationException());
+        return super.completeWithdrawn(value);
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +18,7 @@ final class ChangeNumbers {
     long increment(String object) {
         int slot = slotOf(object);
         long count = ++counts[slot];
-        if (count == 1) {
+        if (objects[slot] == null) {
             objects[slot] = object;
             if (++size * 2 > objects.length) {
                 grow();
@@ -28,8 +27,14 @@ final class ChangeNumbers {
         return count;
     }
 
+    void decrement(String object) {
+        counts[slotOf(object)]--;
+    }
+
     Set<String> objects() {
-        return Arrays.stream(objects).filter(Objects::nonNull).collect(Collectors.toSet());
+        return Arrays.stream(objects)
+                .filter(object -> object != null && of(object) > 0)
+                .collect(Collectors.toSet());
     }
 
     /** Where it is, or would be. Similar names have neighboring hash codes, which the multiplication scatters. */

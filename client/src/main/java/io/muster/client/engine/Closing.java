@@ -33,6 +33,9 @@ final class Closing {
     /** Each {@code reacquire} that was withdrawn, which may have been granted first, and the place of its named call. */
     private final Map<Call, Object> questions = new LinkedHashMap<>();
 
+    /** By object, why an unnamed take or acquire that has ended may have taken something that no caller got. */
+    private final Map<String, String> lost = new LinkedHashMap<>();
+
     private final Set<Call> givingBack = new HashSet<>();
     private final List<String> leftovers = new ArrayList<>();
     private final List<Object> items = new ArrayList<>();
@@ -56,11 +59,20 @@ final class Closing {
 
     /** A call that is being confirmed may hold a lease, and its question may take another. */
     void gaveUp(Call call) {
-        if (call.isNamed() && call.mayTake() && (call.confirmation == null || call.confirmation.mayBeOwn)) {
+        if (call.isNamed() && call.mayTake()) {
             (call.confirmation == null ? leftWaiting : unconfirmed).put(call.place(), call);
         }
         if (call.confirmation != null && call.confirmation.question.mayTake()) {
             questions.put(call.confirmation.question, call.place());
+        }
+    }
+
+    /** Whatever its earlier copies took is its caller's, or is known not to be held. */
+    void accountedFor(Call call) {
+        if (!(leftWaiting.isEmpty() && unconfirmed.isEmpty() && questions.isEmpty())) {
+            leftWaiting.remove(call.place());
+            unconfirmed.remove(call.place());
+            questions.values().removeIf(call.place()::equals);
         }
     }
 
@@ -106,31 +118,31 @@ final class Closing {
 
     void answered(Call call, Result result) {
         Status status = result.status();
-        if (call.request != null) {
-            if (!(leftWaiting.isEmpty() && unconfirmed.isEmpty() && questions.isEmpty())
-                    && call.isNamed()
-                    && result.settles(call)) {
-                leftWaiting.remove(call.place());
-                unconfirmed.remove(call.place());
-                questions.values().removeIf(call.place()::equals);
+        if (call.isNamed() && call.request != null && result.settles(call)) {
+            accountedFor(call);
+        }
+        if (status == Status.DROPPED || status == Status.NO_NAMESPACE) {
+            givingBack.remove(call);
+        } else if (call.request == null && givingBack.remove(call)) {
+            if (status != Status.OK) {
+                notGivenBack(call, result.message());
             }
-            if (call.withdrawing && status != Status.DROPPED && leavesDoubt(result)) {
-                notWithdrawn(call, result.message());
-            }
-        } else if (hasBegun() && status != Status.DROPPED && status != Status.NO_NAMESPACE) {
-            if (givingBack.remove(call)) {
-                if (status != Status.OK) {
-                    notGivenBack(call, result.message());
-                }
-            } else if (call.payload.current().takes()) {
-                withdrawalAnswered(call, result);
-            }
+        } else if (call.isNamed()) {
+            namedCallAnswered(call, result);
+        } else if (status == Status.OK && !lost.isEmpty() && call.effect() == MethodEffect.DELETE) {
+            lost.remove(call.payload.current().object);
+        } else if (leavesDoubt(call, result) && call.payload.current().takes() && !questions.containsKey(call)) {
+            lost.put(
+                    call.payload.current().object,
+                    call.payload.describe() + " may have taken something that no caller got (" + result.message()
+                            + ")");
         }
     }
 
     /** What the closer must be told, once nothing more will be sent. */
     @Nullable
     MusterException failure(String why) {
+        leftovers.addAll(lost.values());
         unconfirmed.values().forEach(this::keptForRerun);
         for (Call question : questions.keySet()) {
             if (question.result != null && question.result.status() == Status.OK) {
@@ -151,20 +163,24 @@ final class Closing {
     }
 
     /** What a named call took is in its record, where another run may have found it already. */
-    private void withdrawalAnswered(Call call, Result result) {
-        if (call.isNamed() && (result.status() == Status.OK || result.status() == Status.CONFIRM)) {
+    private void namedCallAnswered(Call call, Result result) {
+        if (!call.withdrawing
+                || (call.request == null && !call.payload.current().takes())) {
+            return;
+        }
+        if (call.request == null && (result.status() == Status.OK || result.status() == Status.CONFIRM)) {
             keptForRerun(call);
-        } else if (leavesDoubt(result)) {
+        } else if (leavesDoubt(call, result)) {
             notWithdrawn(call, result.message());
         }
     }
 
-    private static boolean leavesDoubt(Result result) {
-        return result.status().outcome() == Status.Outcome.UNKNOWN || result.mayBeRelays();
+    private static boolean leavesDoubt(Call call, Result result) {
+        return result.status().outcome() == Status.Outcome.UNKNOWN || (result.mayBeRelays() && call.retry);
     }
 
     private void keptForRerun(Call call) {
-        leftovers.add(call.payload.describe() + " was served after its caller gave up, "
+        leftovers.add(call.payload.describe() + " was served but not handed to its caller, "
                 + "and only a rerun under this name gets what it took");
     }
 

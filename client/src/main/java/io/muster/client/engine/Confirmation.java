@@ -3,6 +3,7 @@ package io.muster.client.engine;
 import io.muster.client.engine.Call.Identity;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.Status;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,17 +19,13 @@ final class Confirmation {
     final Result old;
     final Call question;
 
-    /** Whether an earlier copy from this client may have got the result, rather than an earlier run. */
-    final boolean mayBeOwn;
-
     private final MethodEffect effect;
 
-    Confirmation(Call call, Result old) {
+    Confirmation(Call call, Result old, ProgramOrder program) {
         this.call = call;
         this.old = old;
-        mayBeOwn = call.retry;
         effect = call.effect();
-        question = question(call.payload.current());
+        question = question(call.payload.current(), program);
         question.waitLimitAt = call.waitLimitAt;
     }
 
@@ -50,12 +47,10 @@ final class Confirmation {
     @Nullable
     Result verdict(Result answer) {
         boolean replay = old.status() == Status.CONFIRM;
-        if (answer.status() != Status.OK && call.payload instanceof Chain) { // Another run may have made what follows.
-            return new Result(Status.NO_ANSWER, null, "a lease could not be confirmed: " + answer.message());
-        }
-        if (answer.status() != Status.OK) {
-            call.inDoubt = !(replay && effect == MethodEffect.ACQUIRE);
-            return answer;
+        if (answer.status() != Status.OK) { // The call itself was made, and another run may have made what follows.
+            call.inDoubt = true;
+            Status status = call.payload instanceof Chain ? Status.NO_ANSWER : answer.status();
+            return new Result(status, null, "its earlier result could not be confirmed: " + answer.message());
         }
         if (replay) {
             return effect == MethodEffect.RELEASE ? new Result(Status.OK, Boolean.valueOf(old.message()), "") : answer;
@@ -80,26 +75,26 @@ final class Confirmation {
     }
 
     /** Whether the question failed in a way that says nothing of the lease, which may well be held. */
-    boolean leavesLeaseInDoubt(Result verdict) {
+    boolean leavesLeaseInDoubt(Result answer) {
         return effect == MethodEffect.ACQUIRE
-                && !(call.payload instanceof Chain)
-                && switch (verdict.status()) {
+                && switch (answer.status()) {
                     case OK, WAIT_LIMIT, DELETED, FAILED, WRONG_TYPE, NO_NAMESPACE, DROPPED -> false;
                     default -> true;
                 };
     }
 
-    private Call question(EncodedOperation operation) {
+    private Call question(EncodedOperation operation, ProgramOrder program) {
         String object = operation.object;
         if (effect == MethodEffect.ARRIVAL) {
             return Call.ofClient(Identity.NONE, Kind.READ, Operations.of("barrier", object, "status"));
         }
         if (effect != MethodEffect.ACQUIRE) {
-            return Call.ofClient(Identity.GENERATED, Kind.CHANGE, operation);
+            return Call.ofClient(Identity.GENERATED, Kind.CHANGE, program.signed(operation));
         }
         List<@Nullable Object> arguments = new ArrayList<>(Operations.argumentsOf(operation.bytes()));
         if (old.status() == Status.CONFIRM) {
-            arguments.add(0, Long.valueOf(old.message()));
+            String name = new String(program.name(), StandardCharsets.UTF_8);
+            arguments.addAll(0, List.of(name, call.attempt(), Long.valueOf(old.message())));
             return Call.ofClient(
                     Identity.GENERATED,
                     Kind.WAIT,

@@ -253,7 +253,7 @@ public final class Engine {
         } else if (call == namespaceLookup) {
             foundNamespace(call, result);
         } else if (!receipts.answered(call, result.valueBytes())) {
-            tracker.answered(call, result);
+            tracker.answered(call, result, now);
         }
     }
 
@@ -291,6 +291,9 @@ public final class Engine {
         if (namespace == UNKNOWN_NAMESPACE && request.failure == null && namespaceLookup == null) {
             namespaceLookup = lookUpNamespace();
         }
+        if (request.kind == Kind.RESUME) {
+            lastAttempt = 0; // A semaphore tells runs apart by their attempts.
+        }
         long before = calls.bytes();
         tracker.begin(request, now);
         if (request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
@@ -316,6 +319,7 @@ public final class Engine {
                 "resolve",
                 settings.namespaceName());
         Call call = new Call(Call.Identity.NONE, find);
+        call.goesFirst = true;
         calls.add(call);
         return call;
     }
@@ -340,7 +344,7 @@ public final class Engine {
         tickAt = NEVER;
         if (now >= calls.due()) {
             for (Request<?> overdue : calls.review(now)) {
-                tracker.fail(overdue, "the deadline passed (" + home.describe() + ")");
+                tracker.expire(overdue, "the deadline passed (" + home.describe() + ")");
             }
         }
     }
@@ -376,12 +380,12 @@ public final class Engine {
             }
             Request<?> request = call.request;
             if (call.kind == Kind.READY) {
-                tracker.answered(call, new Result(Status.OK, null, ""));
+                tracker.answered(call, new Result(Status.OK, null, ""), now);
             } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
-                tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message));
+                tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message), now);
             } else if (call.payload.isSpoiled()) {
-                tracker.answered(call, SPOILED);
+                tracker.answered(call, SPOILED, now);
             } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {
                 // Sent into a connection that died meanwhile, a stale stamp could never be replaced.
                 home.ping(channel, now);
@@ -411,7 +415,7 @@ public final class Engine {
         try {
             way.send(call.frame(namespace, tracker.program, now), calls.size() == 1);
         } catch (LentArrayChangedException e) {
-            tracker.answered(call, SPOILED);
+            tracker.answered(call, SPOILED, now);
         }
     }
 }

@@ -24,6 +24,11 @@ sealed interface Payload permits SingleOperation, Chain {
     /** How many of its operations have succeeded, if it is a chain. */
     int doneCount();
 
+    boolean isDone(int index);
+
+    /** How many of its operations have begun once the current one has. */
+    int begunCount();
+
     String describe();
 
     /** Asks for the operations that have no result yet, each under a header of the call's. */

@@ -1,7 +1,6 @@
 package io.muster.client.engine;
 
 import io.muster.protocol.Position;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,24 +19,28 @@ final class Prerequisites {
 
     void add(Call call, List<Request<?>> parts) {
         if (checkpoint != null) {
-            link(checkpoint, call);
+            checkpoint.holdBack(call);
         }
         for (int i = 0; i < parts.size(); i++) {
-            Position position = call.positions.get(i);
+            Position position = call.positions[i];
+            if (position == null) {
+                continue;
+            }
             if (position.repeat() > 1) {
                 repeatedReads.computeIfAbsent(call, key -> new HashSet<>()).add(objectOf(parts.get(i)));
             } else if (position.isChange() && !repeatedReads.isEmpty()) {
                 String object = objectOf(parts.get(i));
                 repeatedReads.forEach((read, objects) -> {
                     if (!read.equals(call) && objects.contains(object)) {
-                        link(read, call);
+                        read.holdBack(call);
                     }
                 });
             }
         }
-        if (call.kind == Request.Kind.CHECKPOINT) {
-            checkpoint = call;
-        }
+    }
+
+    void follow(Call saving) {
+        checkpoint = saving;
     }
 
     void settled(Call call) {
@@ -45,18 +48,6 @@ final class Prerequisites {
             repeatedReads.remove(call);
         }
         checkpoint = call.equals(checkpoint) ? null : checkpoint;
-        call.followers.forEach(follower -> follower.prerequisites.remove(call));
-    }
-
-    private static void link(Call first, Call second) {
-        first.followers = with(first.followers, second);
-        second.prerequisites = with(second.prerequisites, first);
-    }
-
-    private static List<Call> with(List<Call> calls, Call added) {
-        List<Call> more = calls.isEmpty() ? new ArrayList<>() : calls;
-        more.add(added);
-        return more;
     }
 
     private static String objectOf(Request<?> part) {

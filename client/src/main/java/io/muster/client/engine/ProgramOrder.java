@@ -4,11 +4,13 @@ import io.muster.client.DidNotHappenException;
 import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +27,8 @@ final class ProgramOrder {
     /** Calls that ended without a recorded outcome, in order. Only repeating them lets the program go on. */
     private final NavigableMap<Long, Call> unsettled = new TreeMap<>();
 
-    private Positions positions = new Positions(1);
-
-    private Prerequisites prerequisites = new Prerequisites();
+    private CarriedChains carried = new CarriedChains();
+    private Numbering numbering = new Numbering(1, 1);
 
     /** The objects that were changed before the first resume, if that found no checkpoint. Null until then. */
     private @Nullable Set<String> changedBeforeResume;
@@ -38,7 +39,9 @@ final class ProgramOrder {
     private long callsMade;
     private int underWay;
     private int taskLoops;
-    private boolean resuming;
+
+    /** A checkpoint or a resume, while it decides where the next call stands. */
+    private @Nullable String deciding;
 
     ProgramOrder(@Nullable String name) {
         this.name = name;
@@ -79,14 +82,62 @@ final class ProgramOrder {
         loop.end();
         taskLoops--;
         if (allDone) {
-            positions.waitedFor(wait);
+            inTurn(positions -> positions.waitedFor(wait));
         } else {
             diverged(wait);
         }
     }
 
     void diverged(byte[] wait) {
-        positions.diverged(wait);
+        inTurn(positions -> positions.diverged(wait));
+    }
+
+    /** As {@link Numbering#goesOnPastLimit}. */
+    boolean goesOnPastLimit(Call call) {
+        return numbering.goesOnPastLimit(call);
+    }
+
+    /** Takes note of a call that has a step key or a number. */
+    void stepped(Request<?> request) {
+        if (Positions.movesAnchor(request) && !isForTask(request)) {
+            byte[] step = request.options.step();
+            byte[] key = step != null
+                    ? step
+                    : Long.toString(request.options.sequence()).getBytes(StandardCharsets.UTF_8);
+            inTurn(positions -> positions.stepped(key));
+        }
+    }
+
+    /** Whether a call on a lease must go without a position, as others may be waiting for what it frees. */
+    boolean stepsAside(Request<?> request) {
+        if (!(request.payload instanceof SingleOperation)
+                || request.kind != Request.Kind.CHANGE
+                || !request.payload.current().effect.actsOnLease()) {
+            return false;
+        }
+        if (!unsettled.isEmpty()) {
+            return unsettled.values().stream().noneMatch(call -> call.payload.equals(request.payload));
+        }
+        if (numbering.hasOpenChain()) {
+            inTurn(positions -> positions.take(request));
+        }
+        return numbering.hasOpenChain();
+    }
+
+    /** The operation as it goes under a generated id. Without its name, a release would pass for another client's. */
+    EncodedOperation signed(EncodedOperation operation) {
+        if (name == null || operation.effect != MethodEffect.RELEASE) {
+            return operation;
+        }
+        List<@Nullable Object> arguments = Operations.argumentsOf(operation.bytes());
+        return arguments.size() == 1
+                ? Operations.of(operation.type, operation.object, "release", arguments.get(0), name)
+                : operation;
+    }
+
+    private void inTurn(Consumer<Positions> move) {
+        Positions positions = numbering.positions;
+        numbering.inTurn(() -> move.accept(positions));
     }
 
     void requireName(String feature) {
@@ -97,59 +148,99 @@ final class ProgramOrder {
 
     /** The unsettled call that the request repeats, or else a call at the next position. */
     Call number(Request<?> request) {
-        if (resuming) {
-            throw new IllegalStateException("a named client cannot make calls until resume has returned");
+        if (deciding != null) {
+            throw new IllegalStateException("a named client cannot make calls until " + deciding + " has returned");
         }
         Call call = unsettled.isEmpty() ? fresh(request) : repeated(request);
         underWay++;
         return call;
     }
 
-    /** Whether the request would be refused because another call must be repeated first. */
-    boolean isBlocked(Request<?> request) {
-        return !unsettled.isEmpty()
-                && unsettled.values().stream().noneMatch(call -> call.payload.equals(request.payload));
+    /** The save, or the first call of the fence that must come before it. */
+    Call checkpoint(Request<?> request) {
+        requireQuiet("checkpoint");
+        if (unsettled.isEmpty() || !unsettled.values().stream().allMatch(ProgramOrder::canBeGivenUp)) {
+            return save(request);
+        }
+        long changes = numbering.recordedChanges();
+        for (Call call : unsettled.values()) {
+            changes += IntStream.range(0, call.positions.length)
+                    .filter(i -> call.payload.isDone(i) && call.changesAt(i))
+                    .count();
+        }
+        deciding = "checkpoint";
+        return new Fence(Objects.requireNonNull(name), numbering.positions.floor, changes).nextCall();
+    }
+
+    /** No run will ever make the calls that found no room, so the checkpoint takes their place. */
+    Call saveBehindFence(Request<?> request) {
+        deciding = null;
+        CarriedChains more = carried.copy();
+        for (Call call : unsettled.values()) {
+            if (call.payload instanceof Chain chain
+                    && IntStream.range(0, chain.length())
+                            .anyMatch(i -> chain.isDone(i)
+                                    && (call.positions.length == 0
+                                            || call.positions[i] == null
+                                            || call.changesAt(i)))) {
+                more.add(chain);
+            }
+        }
+        long sequence = numbering.nextSequence();
+        request.payload = saving(request, sequence + 1, more); // It throws, if it must, while nothing has changed.
+        carried = more;
+        unsettled.clear();
+        numbering = new Numbering(numbering.positions.floor, sequence);
+        return beginFloor(number(request), sequence + 1);
+    }
+
+    void fenceFailed() {
+        deciding = null;
     }
 
     /** The save is a change like any other, and names the number after its own, where a rerun goes on. */
-    Call checkpoint(Request<?> request) {
-        requireQuiet("checkpoint");
-        giveUpRefusedCalls();
-        boolean repeated = unsettled.values().stream().anyMatch(call -> call.kind == Request.Kind.CHECKPOINT);
-        long floor = repeated ? positions.floor : positions.sequence() + 1;
-        request.payload = checkpointOperation("save", POSITIONAL + floor, request.state);
+    private Call save(Request<?> request) {
+        Call refused = unsettled.isEmpty() ? null : unsettled.firstEntry().getValue();
+        boolean repeated = refused != null && refused.kind == Request.Kind.CHECKPOINT;
+        long floor = repeated ? numbering.positions.floor : numbering.positions.sequence() + 1;
+        request.payload = saving(request, floor, carried);
         if (repeated) {
             replaceRefusedCheckpoint(request);
         }
-        Call call = number(request);
-        if (!repeated) {
-            positions = new Positions(floor);
-        }
-        return call;
+        return repeated ? number(request) : beginFloor(number(request), floor);
+    }
+
+    private Payload saving(Request<?> request, long floor, CarriedChains chains) {
+        return checkpointOperation("save", POSITIONAL + floor, chains.savedWith(Objects.requireNonNull(request.state)));
+    }
+
+    private Call beginFloor(Call save, long floor) {
+        numbering = new Numbering(floor, floor);
+        numbering.follow(save);
+        return save;
     }
 
     /** The read has no position: how often a worker resumed must not shift its calls. */
     Call resume(Request<?> request) {
         requireQuiet("resume");
         request.payload = checkpointOperation("get");
-        resuming = true;
+        deciding = "resume";
         return new Call(Call.Identity.NONE, request);
     }
 
     /** Goes back to the checkpoint, or without one to the beginning. The result is null if the caller gave up. */
     void resumed(@Nullable Result result) {
-        resuming = false;
+        deciding = null;
         if (result != null && result.status() == Status.OK) {
-            long number = result.value() instanceof List<?> pair && pair.get(0) instanceof Long saved ? saved : 1;
+            List<?> saved = (List<?>) result.value();
+            long number = saved != null && saved.get(0) instanceof Long found ? found : 1;
             if (changedBeforeResume == null) {
-                changedBeforeResume = number == 1 ? positions.changedObjects() : Set.of();
-                firstChange = number == 1 ? positions.sequence() : 1;
+                changedBeforeResume = number == 1 ? numbering.positions.changedObjects() : Set.of();
+                firstChange = number == 1 ? numbering.nextSequence() : 1;
             }
-            positions = new Positions(number == 1 ? 1 : Math.max(0, number - POSITIONAL));
-            if (number == 1) {
-                positions.continueFrom(firstChange);
-            }
-            prerequisites = new Prerequisites();
+            long floor = number == 1 ? 1 : Math.max(0, number - POSITIONAL);
+            numbering = new Numbering(floor, number == 1 ? firstChange : floor);
+            carried.restore(saved == null ? null : saved.get(1));
             unsettled.clear();
         }
     }
@@ -157,29 +248,9 @@ final class ProgramOrder {
     void ended(Call call, boolean settled) {
         underWay--;
         if (settled) {
-            prerequisites.settled(call);
+            numbering.settled(call);
         } else {
             unsettled.put(call.sequence, call);
-        }
-    }
-
-    /**
-     * A checkpoint may be what makes room, so it takes the place of the last calls if those found none. Should another
-     * run make one of them after all, its group sees the checkpoint's number used twice, and refuses to go on.
-     */
-    private void giveUpRefusedCalls() {
-        if (unsettled.isEmpty() || !unsettled.values().stream().allMatch(ProgramOrder::canBeGivenUp)) {
-            return;
-        }
-        List<Position> changes = unsettled.values().stream()
-                .map(call -> call.positions.get(0))
-                .filter(Position::isChange)
-                .toList();
-        long first = positions.sequence() - changes.size();
-        if (changes.stream().allMatch(change -> change.sequence() >= first)) {
-            positions.continueFrom(first);
-            prerequisites = new Prerequisites();
-            unsettled.clear();
         }
     }
 
@@ -190,14 +261,14 @@ final class ProgramOrder {
             Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
             call.sequence = refused.sequence;
             call.positions = refused.positions;
-            prerequisites = new Prerequisites();
-            prerequisites.add(call, request.parts());
+            numbering.follow(call);
             unsettled.put(call.sequence, call);
         }
     }
 
+    /** One that has no positions was behind a chain. */
     private static boolean canBeGivenUp(Call call) {
-        return call.foundNoRoom && call.kind != Request.Kind.CHECKPOINT && call.payload instanceof SingleOperation;
+        return (call.foundNoRoom || call.positions.length == 0) && call.kind != Request.Kind.CHECKPOINT;
     }
 
     private Call fresh(Request<?> request) {
@@ -206,14 +277,10 @@ final class ProgramOrder {
         }
         Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
         call.sequence = ++callsMade;
-        call.positions = new ArrayList<>(call.payload.length());
-        List<Request<?>> parts = request.parts();
-        int done = call.payload.doneCount();
-        parts = done == 0 ? parts : parts.subList(done, parts.size());
-        for (int i = 0; i < parts.size(); i++) {
-            call.positions.add(positions.take(parts.get(i)));
+        if (call.payload instanceof Chain chain) {
+            carried.resume(chain);
         }
-        prerequisites.add(call, parts);
+        numbering.add(call, request.parts());
         return call;
     }
 
@@ -249,7 +316,7 @@ final class ProgramOrder {
         if (taskLoops > 0) {
             throw new IllegalStateException(feature + " must wait until the loop over tasks has ended");
         }
-        if (underWay > 0 || resuming) {
+        if (underWay > 0 || deciding != null) {
             throw new IllegalStateException(feature + " must wait until the client's earlier calls have finished");
         }
     }

@@ -4,17 +4,19 @@ import io.muster.client.DidNotHappenException;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a caller asked for, and its future. Cancelling it, or failing it as {@link #orTimeout} does, has the effect of
- * a missed deadline.
+ * What a caller asked for, and its future. Ending it from outside, as {@link #cancel}, {@link #orTimeout} and
+ * {@link #completeOnTimeout} do, has the effect of a missed deadline.
  */
 public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest {
     /** How a request is recorded, timed and resumed. */
@@ -75,6 +77,9 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     @Nullable
     String clusterId;
 
+    /** Whether its caller's thread is blocked in it. */
+    volatile boolean blocksThread;
+
     // Guarded by the engine.
     @Nullable
     Call call;
@@ -133,7 +138,7 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
                 engine,
                 options,
                 Kind.RESUME,
-                saved -> Optional.ofNullable((List<?>) saved).map(pair -> (byte[]) pair.get(1)));
+                saved -> Optional.ofNullable((List<?>) saved).map(pair -> CarriedChains.stateIn(pair.get(1))));
     }
 
     /** Goes under a generated id even from a named client, whose rerun must not be told the same. */
@@ -186,6 +191,41 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         return engine.withdraw(this) && failWithdrawn(cause);
     }
 
+    @Override
+    public boolean complete(T result) {
+        return engine.withdraw(this) && completeWithdrawn(result);
+    }
+
+    @Override
+    public CompletableFuture<T> completeAsync(Supplier<? extends T> supplier, Executor executor) {
+        var unused = CompletableFuture.supplyAsync(supplier, executor)
+                .handle((result, thrown) -> thrown == null ? complete(result) : completeExceptionally(thrown));
+        return this;
+    }
+
+    @Override
+    public void obtrudeValue(T result) {
+        if (!complete(result)) {
+            super.obtrudeValue(result);
+        }
+    }
+
+    @Override
+    public void obtrudeException(Throwable cause) {
+        if (!completeExceptionally(Objects.requireNonNull(cause))) {
+            super.obtrudeException(cause);
+        }
+    }
+
+    /** For a blocking call, whose thread will be the one to repeat it. */
+    public void blockThread() {
+        blocksThread = true;
+    }
+
+    boolean completeWithdrawn(T result) {
+        return super.complete(result);
+    }
+
     /** Fails a request that the engine does not hold. */
     boolean failWithdrawn(Throwable cause) {
         collected = false;
@@ -215,14 +255,14 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         // end.
         if (failure == null) {
             try {
-                complete(convert.apply(result));
+                super.complete(convert.apply(result));
             } catch (RuntimeException e) { // Such as a value of another type than the method promises.
                 super.completeExceptionally(e);
             }
         } else if (atWaitLimit != null
                 && failure instanceof DidNotHappenException e
                 && e.status() == Status.WAIT_LIMIT) {
-            complete(atWaitLimit.get());
+            super.complete(atWaitLimit.get());
         } else {
             super.completeExceptionally(failure);
         }

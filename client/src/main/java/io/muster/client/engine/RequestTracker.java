@@ -9,7 +9,9 @@ import io.muster.client.engine.Call.Identity;
 import io.muster.client.engine.Request.Kind;
 import io.muster.protocol.Status;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ final class RequestTracker {
     private final long defaultDeadline;
     private final Calls calls;
     private final AbandonedWaits abandoned = new AbandonedWaits();
+    private final Deque<Call> failing = new ArrayDeque<>(0);
     private List<Request<?>> finished = List.of();
 
     /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
@@ -55,7 +58,7 @@ final class RequestTracker {
                 : new DidNotHappenException(why.status(), why.message());
     }
 
-    void answered(Call call, Result result) {
+    void answered(Call call, Result result, long now) {
         if (call.withdrawing) {
             withdrawalAnswered(call, result);
         } else if (call.isNamed() && mustAskAgain(call, result)) {
@@ -64,14 +67,16 @@ final class RequestTracker {
             }
             calls.hold(call);
             calls.release(call);
+        } else if (call.fence != null && call.request != null) {
+            fenceAnswered(call, call.fence, call.request, result);
         } else if (call.confirmation != null) {
             confirmed(call.confirmation, result);
         } else if (result.status() == Status.CONFLICT && call.identity == Identity.GENERATED && !call.restarted) {
             restart(call); // A clone of this process has used the number.
-        } else if (result.status() == Status.WAIT_LIMIT && call.request != null && waitsOn(call, call.request)) {
+        } else if (result.status() == Status.WAIT_LIMIT && call.request != null && waitsOn(call, call.request, now)) {
             waitAgain(call, call.request, result);
         } else if (call.request != null && Confirmation.isNeeded(call, result)) {
-            Confirmation confirmation = new Confirmation(call, result);
+            Confirmation confirmation = new Confirmation(call, result, program);
             call.confirmation = confirmation.question.confirmation = confirmation;
             calls.hold(call);
             calls.add(confirmation.question);
@@ -102,9 +107,18 @@ final class RequestTracker {
         if (resumable && call.mayHaveHappened()) {
             abandoned.add(call);
         } else if (!call.withdrawing) { // A withdrawal outlives its caller's deadline, since closing needs its answer.
+            abandoned.parties.left(call, false);
             end(call, null);
         }
         return true;
+    }
+
+    /** Fails a request whose deadline has passed. */
+    void expire(Request<?> request, String why) {
+        if (request.call != null && request.call.arrival != null) {
+            request.call.arrival.staysWithThread = request.blocksThread;
+        }
+        fail(request, why);
     }
 
     /** An earlier run of a named client may have made a call that this run never sent. */
@@ -113,8 +127,11 @@ final class RequestTracker {
         if (call == null) {
             return;
         }
-        String what = call.kind == Kind.READY ? "connecting" : call.payload.describe();
-        RuntimeException failure = call.isNamed() || call.mayHaveHappened()
+        String what =
+                call.kind == Kind.READY ? "connecting" : call.fence != null ? "a checkpoint" : call.payload.describe();
+        boolean mayHaveHappened =
+                call.isNamed() || call.fence != null || call.mayHaveHappened() || abandoned.repeatsArrival(call);
+        RuntimeException failure = mayHaveHappened
                 ? new OutcomeUnknownException(Status.NO_ANSWER, "the outcome of " + what + " is unknown: " + why)
                 : new DidNotHappenException(Status.NOT_SENT, what + " did not happen: " + why);
         withdraw(request);
@@ -196,22 +213,41 @@ final class RequestTracker {
         Result result = confirmation.verdict(answer);
         if (result == null) {
             restart(call);
-        } else if (request != null && confirmation.leavesLeaseInDoubt(result)) {
+        } else if (request != null && confirmation.leavesLeaseInDoubt(answer)) {
             withdraw(request); // As at a deadline, the lease is kept for the caller's repeat, or for closing.
             if (!call.isNamed()) {
                 settle(call, confirmation.old);
             }
             finish(request, null, new OutcomeUnknownException(result.status(), result.message()));
         } else {
+            if (call.isNamed() && call.effect() == MethodEffect.ACQUIRE) {
+                closing.accountedFor(call);
+            }
             settle(call, result);
             calls.release(call);
         }
     }
 
+    private void fenceAnswered(Call call, Fence fence, Request<?> request, Result answer) {
+        Result refusal = fence.refusalIn(answer);
+        if (refusal != null) {
+            settle(call, refusal);
+            return;
+        }
+        request.detachFrom(call);
+        calls.remove(call);
+        try {
+            join(request, launch(fence.isUp() ? program.saveBehindFence(request) : fence.nextCall(), request));
+        } catch (DidNotHappenException e) { // Its state is too large.
+            finish(request, null, e);
+        }
+    }
+
     /** Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh. */
-    private static boolean waitsOn(Call call, Request<?> request) {
-        return request.waitLimitAt == NEVER
-                && (call.identity == Identity.GENERATED || call.identity == Identity.PROGRAM_ORDER);
+    private static boolean waitsOn(Call call, Request<?> request, long now) {
+        return call.identity == Identity.GENERATED
+                ? request.waitLimitAt == NEVER || (call.resumed && now < request.waitLimitAt)
+                : call.identity == Identity.PROGRAM_ORDER && request.waitLimitAt == NEVER;
     }
 
     /** A named client's call keeps its recorded outcome, so what is left of the request moves on to the next positions. */
@@ -220,14 +256,20 @@ final class RequestTracker {
             restart(call);
             return;
         }
+        closing.accountedFor(call);
+        if (program.goesOnPastLimit(call)) {
+            calls.remove(call);
+            call.retry = false;
+            call.endAttempt();
+            launch(call, request);
+            return;
+        }
         request.detachFrom(call);
         end(call, result);
         program.diverged(call.payload.current().bytes());
         request.payload = call.payload; // It holds the results of a chain so far.
         try {
-            Call next = start(request, Identity.PROGRAM_ORDER);
-            next.request = request;
-            request.call = next;
+            join(request, start(request, Identity.PROGRAM_ORDER));
         } catch (DidNotHappenException | IllegalStateException e) {
             finish(request, null, result.failure(call));
         }
@@ -240,6 +282,7 @@ final class RequestTracker {
 
     private void restart(Call call) {
         calls.remove(call);
+        releaseFollowers(call);
         call.forgetIdentity();
         call.waitLimitAt = call.request == null ? call.waitLimitAt : call.request.waitLimitAt;
         calls.add(call);
@@ -255,14 +298,19 @@ final class RequestTracker {
             call.result = result;
             abandoned.answered(call);
         } else {
+            call.inDoubt |= result.precedesObject() && abandoned.repeatsArrival(call);
             MusterException failure = result.failure(call);
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
             request.detachFrom(call);
             finish(request, result.value(), failure);
+            abandoned.parties.left(call, failure == null);
             if (failure == null) {
                 abandoned.succeeded(call);
             } else {
                 call.payload.giveBack(); // A named client's call may be repeated.
+            }
+            if (failure instanceof OutcomeUnknownException && !call.isNamed()) {
+                abandoned.mayCount(call);
             }
         }
         end(call, result);
@@ -272,17 +320,41 @@ final class RequestTracker {
         calls.remove(call);
         if (call.kind == Kind.RESUME) {
             program.resumed(result);
+        } else if (call.fence != null) {
+            program.fenceFailed();
         } else if (call.identity == Identity.PROGRAM_ORDER) {
             boolean settled = result != null && result.settles(call);
             call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
             program.ended(call, settled);
-            for (Call follower : call.followers) {
-                if (!settled && follower.request != null) {
-                    fail(follower.request, "it follows " + call.payload.describe() + ", which has no outcome");
-                } else if (follower.prerequisites.isEmpty()) {
-                    calls.release(follower);
+            if (!settled) {
+                failFollowers(call);
+                return;
+            }
+        }
+        releaseFollowers(call);
+    }
+
+    private void releaseFollowers(Call call) {
+        for (Call follower : call.followers) {
+            if (follower.prerequisites.remove(call) && follower.prerequisites.isEmpty()) {
+                calls.release(follower);
+            }
+        }
+        call.followers = List.of();
+    }
+
+    /** Chains follow each other in a line of any length, so this does not recurse. */
+    private void failFollowers(Call call) {
+        boolean isFirst = failing.isEmpty();
+        failing.add(call);
+        while (isFirst && !failing.isEmpty()) {
+            Call first = failing.element();
+            for (Call follower : first.followers) {
+                if (follower.request != null) {
+                    fail(follower.request, "it follows " + first.payload.describe() + ", which has no outcome");
                 }
             }
+            failing.remove();
         }
     }
 
@@ -292,15 +364,45 @@ final class RequestTracker {
         Identity identity = identityOf(request);
         Call resumed = identity == Identity.GENERATED && request.kind.waits() ? resume(request) : null;
         Call call = resumed == null ? start(request, identity) : resumed;
-        call.request = request;
-        request.call = call;
+        join(request, call);
         request.deadline = deadlineOf(request, now);
         calls.dueBy(request.deadline);
+        if (call.payload instanceof SingleOperation && request.kind.waits()) {
+            if (limit != null && (call.resumed || call.isNamed())) {
+                calls.enforceLimit(call);
+            }
+            if (identity == Identity.GENERATED && call.effect() == MethodEffect.ARRIVAL) {
+                abandoned.parties.arrived(call);
+            }
+        } else if (call.payload instanceof SingleOperation && call.effect() == MethodEffect.DELETE) {
+            endAbandonedWaitsBefore(call, now);
+        }
         Result kept = call.result;
         if (kept != null) {
             call.result = null;
             calls.add(call);
-            answered(call, kept);
+            answered(call, kept, now);
+        }
+    }
+
+    private static void join(Request<?> request, Call call) {
+        call.request = request;
+        request.call = call;
+    }
+
+    /** A copy that came after the delete would wait in a new object, where its result could not be told from an old one. */
+    private void endAbandonedWaitsBefore(Call delete, long now) {
+        delete.outdates = abandoned.onObjectOf(delete.payload.current());
+        for (Call wait : delete.outdates) {
+            if (wait.result == null) {
+                wait.waitLimitAt = now;
+                calls.sendAfresh(wait);
+                wait.holdBack(delete);
+            }
+        }
+        if (!delete.prerequisites.isEmpty()) {
+            calls.sendAfresh(delete); // So its request id is above theirs.
+            calls.hold(delete);
         }
     }
 
@@ -310,10 +412,15 @@ final class RequestTracker {
             return null;
         }
         if (call.effect().isRepeatable()) { // Its answer may be on its way from before this request.
-            discard(call);
+            if (call.followers.isEmpty()) { // Or a delete waits for that answer.
+                discard(call);
+            }
             return null;
         }
         call.resumed = true;
+        if (call.followers.isEmpty()) { // Or a delete is ending it.
+            call.waitLimitAt = request.waitLimitAt;
+        }
         return call;
     }
 
@@ -321,8 +428,21 @@ final class RequestTracker {
         Call call = switch (request.kind) {
             case CHECKPOINT -> program.checkpoint(request);
             case RESUME -> program.resume(request);
-            default -> identity == Identity.PROGRAM_ORDER ? program.number(request) : new Call(identity, request);
+            default -> identity == Identity.PROGRAM_ORDER ? program.number(request) : unplaced(request, identity);
         };
+        return launch(call, request);
+    }
+
+    private Call unplaced(Request<?> request, Identity identity) {
+        if (identity == Identity.EXPLICIT) {
+            program.stepped(request);
+        } else if (identity == Identity.GENERATED && request.payload.current().effect == MethodEffect.RELEASE) {
+            request.payload = new SingleOperation(program.signed(request.payload.current()));
+        }
+        return new Call(identity, request);
+    }
+
+    private Call launch(Call call, Request<?> request) {
         call.waitLimitAt = request.waitLimitAt;
         call.inDoubt = false;
         calls.add(call);
@@ -352,11 +472,7 @@ final class RequestTracker {
             throw new IllegalStateException("a task cannot make a chain: write through the task");
         }
         if (program.isNamed() && !request.system && !forTask) {
-            boolean stepsAside = program.isBlocked(request)
-                    && request.payload instanceof SingleOperation
-                    && request.kind == Kind.CHANGE
-                    && request.payload.current().effect.actsOnLease();
-            return stepsAside ? Identity.GENERATED : Identity.PROGRAM_ORDER;
+            return program.stepsAside(request) ? Identity.GENERATED : Identity.PROGRAM_ORDER;
         }
         return request.kind == Kind.READ ? Identity.NONE : Identity.GENERATED;
     }

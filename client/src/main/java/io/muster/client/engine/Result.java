@@ -34,6 +34,11 @@ record Result(
         return status == Status.MALFORMED || status == Status.DENIED;
     }
 
+    /** Whether the call was refused before its object could say what an equal one had done. */
+    boolean precedesObject() {
+        return mayBeRelays() || status == Status.FULL;
+    }
+
     @Nullable
     MusterException failure(Call call) {
         if (status == Status.OK) {
@@ -63,8 +68,10 @@ record Result(
         return switch (status) {
             case OK, DROPPED -> true;
             case MALFORMED, DENIED, CONFLICT -> false;
+            case NO_NAMESPACE -> call.kind != Request.Kind.CHECKPOINT;
             // The positions after a checkpoint depend on its success.
-            default -> status.outcome() != Status.Outcome.UNKNOWN && call.kind != Request.Kind.CHECKPOINT;
+            default ->
+                status.outcome() != Status.Outcome.UNKNOWN && !call.inDoubt && call.kind != Request.Kind.CHECKPOINT;
         };
     }
 }

@@ -50,6 +50,16 @@ final class SingleOperation implements Payload {
     }
 
     @Override
+    public boolean isDone(int index) {
+        return false;
+    }
+
+    @Override
+    public int begunCount() {
+        return 1;
+    }
+
+    @Override
     public String describe() {
         return operation.toString();
     }
