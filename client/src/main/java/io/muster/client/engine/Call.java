@@ -70,6 +70,7 @@ final class Call {
     long enforceLimitAt = NEVER;
     long resendAt;
     int timesTurnedBack;
+    int timesOverHeap;
     boolean wasSent;
 
     /** Whether a copy before the latest may have reached its group. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Channel implements Link.Listener {
     private static final int MAX_FIRST_FRAME_BYTES = 1 << 20;
 
+    /** Enough to tell which call an answer is for. */
+    private static final int ANSWER_HEAD_BYTES = 32;
+
     /** Hears what becomes of a connection. */
     interface Keeper {
         void welcomed(Channel channel, Welcome welcome, long now);
@@ -49,6 +52,10 @@ final class Channel implements Link.Listener {
     private final Link link;
     private @Nullable ByteWriter partial;
     private @Nullable ArrivingDoubles arriving;
+
+    /** What is still to come of a frame that is being skipped. */
+    private int unwantedBytes;
+
     private boolean open = true;
     private boolean congested;
     private boolean roomAsked;
@@ -188,6 +195,7 @@ final class Channel implements Link.Listener {
         ByteReader stream = held == null
                 ? new ByteReader(bytes, offset, length)
                 : new ByteReader(held.raw(bytes, offset, length).array(), 0, held.size());
+        unwantedBytes -= skipUpTo(unwantedBytes, stream);
         ArrivingDoubles doubles = arriving;
         if (doubles != null && doubles.fillFrom(stream)) {
             arriving = null;
@@ -198,12 +206,46 @@ final class Channel implements Link.Listener {
             int size = stream.i32();
             dispatch(new ByteReader(stream.array(), stream.skip(size), size), now);
         }
+        try {
+            keepRest(stream, held != null);
+        } catch (OutOfMemoryError e) {
+            passOver(stream, e, now);
+        }
+    }
+
+    private static int skipUpTo(int bytes, ByteReader stream) {
+        int count = Math.min(bytes, stream.remaining());
+        stream.skip(count);
+        return count;
+    }
+
+    /** Skips an answer that the heap cannot hold. If the connection ended instead, the answer would be fetched for ever. */
+    private void passOver(ByteReader stream, OutOfMemoryError cause, long now) {
+        partial = null;
+        if (stream.remaining() < ANSWER_HEAD_BYTES) {
+            throw cause;
+        }
+        int end = stream.i32() + stream.position();
+        int type = stream.u8();
+        long requestId = stream.varint();
+        if (type == Frames.PART) {
+            engine.partReplied(requestId, stream.natural(), Result.OVER_HEAP, now);
+        } else if (type == Frames.REPLY) {
+            replied(requestId, Result.OVER_HEAP, now);
+        } else {
+            throw cause;
+        }
+        unwantedBytes = end - stream.position() - stream.remaining();
+    }
+
+    /** Keeps the beginning of a frame. */
+    private void keepRest(ByteReader stream, boolean isHeld) {
         if (open && id != null && stream.hasMore()) {
             arriving = ArrivingDoubles.begin(stream);
         }
         if (!open || !stream.hasMore()) {
             partial = null;
-        } else if (held == null || stream.position() > 0) {
+        } else if (!isHeld || stream.position() > 0) {
             int frameBytes = stream.remaining() < Integer.BYTES
                     ? Integer.BYTES
                     : Integer.BYTES + LittleEndian.getInt(stream.array(), stream.position());

@@ -30,11 +30,13 @@ final class Confirmation {
     }
 
     /**
-     * For a replayed call on a lease, also if its record has gone, and for a resumed wait whose lease or round may be from
+     * For a replayed call on a lease, also if its record has gone or finds no room, and for a resumed wait whose lease or round may be from
      * long ago.
      */
     static boolean isNeeded(Call call, Result result) {
-        if (result.status() == Status.SUPERSEDED || result.status() == Status.EXPIRED) {
+        if (result.status() == Status.SUPERSEDED
+                || result.status() == Status.EXPIRED
+                || result.status() == Status.NO_ROOM) {
             return call.identity == Identity.PROGRAM_ORDER && call.effect().actsOnLease();
         }
         if (result.status() != Status.OK || !call.resumed) {

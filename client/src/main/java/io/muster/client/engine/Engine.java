@@ -28,6 +28,9 @@ public final class Engine {
     /** A tick that is later than this means that the process was paused. */
     private static final long LATE = 50 * MILLIS;
 
+    /** How often a result is fetched that the heap cannot hold, in case that is only for a moment. */
+    private static final int FETCHES = 3;
+
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
     private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
     private static final long UNKNOWN_NAMESPACE = -1;
@@ -247,7 +250,8 @@ public final class Engine {
             return;
         }
         shortcuts.onReply(call, now);
-        if (result.status().outcome() == Status.Outcome.SEND_AGAIN) {
+        boolean mayFitLater = result.equals(Result.OVER_HEAP) && ++call.timesOverHeap % FETCHES != 0;
+        if (mayFitLater || result.status().outcome() == Status.Outcome.SEND_AGAIN) {
             call.retry |= result.status() != Status.NOT_SENT;
             calls.sendAgainAfter(call, Time.backoff(++call.timesTurnedBack, environment.random()), now);
         } else if (call == namespaceLookup) {

@@ -21,7 +21,18 @@ record Result(
         this(status, value, message, null, 0);
     }
 
+    static final Result OVER_HEAP = new Result(
+            Status.NO_ANSWER, null, "its result does not fit in this process's heap, which needs room for two copies");
+
     static Result read(ByteReader in) {
+        try {
+            return decode(in);
+        } catch (OutOfMemoryError e) {
+            return OVER_HEAP;
+        }
+    }
+
+    private static Result decode(ByteReader in) {
         Status status = Status.of(in.u8());
         int bytes = in.remaining();
         return status == Status.OK

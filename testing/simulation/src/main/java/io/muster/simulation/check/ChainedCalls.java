@@ -5,9 +5,11 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which step of a program a chained call is, from the frame in which its client first sent the whole chain. */
@@ -15,9 +17,12 @@ public final class ChainedCalls {
     private final Map<String, List<String>> latestByCaller = new HashMap<>();
     private final Map<Object, String> identities = new HashMap<>();
 
+    private final Map<String, Integer> programOrder = new HashMap<>();
+
     /** A caller makes one chain at a time. */
     public void made(String caller, List<String> chain) {
         latestByCaller.put(caller, chain);
+        chain.forEach(identity -> programOrder.putIfAbsent(identity, programOrder.size()));
     }
 
     public void sent(String caller, byte[] frame) {
@@ -35,7 +40,9 @@ public final class ChainedCalls {
         }
         if (keys.size() == chain.size()) {
             for (int i = 0; i < keys.size(); i++) {
-                identities.put(keys.get(i), chain.get(i));
+                // A broken chain gives positions back, and a rerun that sends it again does not take them anew.
+                identities.merge(
+                        keys.get(i), chain.get(i), BinaryOperator.maxBy(Comparator.comparing(programOrder::get)));
             }
         }
     }

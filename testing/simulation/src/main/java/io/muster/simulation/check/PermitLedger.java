@@ -1,10 +1,16 @@
 package io.muster.simulation.check;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.muster.protocol.Status;
 import io.muster.simulation.model.ModelResult;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -132,12 +138,15 @@ public final class PermitLedger {
     private void checkRoom(Entry grant, List<String> found) {
         List<Entry> holders =
                 grants().filter(other -> isSurelyHeld(other, grant.answered)).toList();
-        if (holders.stream()
-                        .map(holder -> holder.claim)
-                        .distinct()
-                        .mapToLong(Claim::permits)
-                        .sum()
-                > permits) {
+        // A rerun uses the permits that an earlier run of its worker holds.
+        Map<String, Long> byWorker = new HashMap<>();
+        holders.stream()
+                .collect(groupingBy(holder -> holder.client, mapping(holder -> holder.claim, toSet())))
+                .forEach((run, claims) -> byWorker.merge(
+                        run.startsWith(NAMED) ? run.replaceFirst(" run [0-9]+$", "") : run,
+                        claims.stream().mapToLong(Claim::permits).sum(),
+                        Math::max));
+        if (byWorker.values().stream().mapToLong(Long::longValue).sum() > permits) {
             found.add("more than " + permits + " permits were held at once: " + holders);
         }
     }
@@ -188,16 +197,10 @@ public final class PermitLedger {
                 .filter(release -> release.isUnknown() || (release.result.isOk() && release.answered > grant.sent));
     }
 
-    /**
-     * Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. Nothing can settle an unnamed one
-     * whose record had expired, as its caller was told.
-     */
+    /** Whether this is an acquire whose outcome neither a repeat nor {@code close} has settled. */
     private boolean isOpen(Entry entry) {
         if (entry.kind != Kind.ACQUIRE || !entry.isUnknown()) {
             return false;
-        }
-        if (entry.result.status() == Status.EXPIRED && !entry.isByName()) {
-            return true;
         }
         return !closedCleanly.contains(entry.client)
                 && calls(entry.claim, Kind.ACQUIRE)

@@ -89,7 +89,6 @@ final class RandomChains implements Workload {
         }
     }
 
-    /** It takes all its numbers, even if it breaks. */
     private Chain draw() {
         long limit = dice.chance(0.02) ? CallHeader.NO_WAIT_LIMIT : dice.spread(1, 500) - 1;
         boolean lengthy = dice.chance(0.1); // Its node sends the first replies before it has ended.
