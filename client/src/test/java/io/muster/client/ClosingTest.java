@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.client.ScriptedCluster.Received;
 import io.muster.protocol.Status;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ClosingTest {
@@ -189,5 +190,40 @@ class ClosingTest {
         cluster.next().refuse(Status.WITHDRAWN);
         cluster.next().answer("job");
         assertThat(take).isCompletedWithValue("job");
+    }
+
+    @Test
+    void aChainThatFinishedAfterItWasGivenUpIsReportedAtOnce() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var chain = ada.chainAsync(next -> next.queue("jobs").takeAsync());
+        cluster.next();
+        chain.cancel(false);
+        ada.close();
+        cluster.next().answer("job");
+
+        assertThat(cluster.connections).allMatch(connection -> connection.closed);
+        assertThat(cluster.reported).singleElement().asString().contains("queue jobs take");
+    }
+
+    @Test
+    void anAcquireWhoseCallerWasToldThatItExpiredIsReported() {
+        var acquire = muster.semaphore("gpu").acquireAsync(1);
+        cluster.next().refuse(Status.EXPIRED);
+        assertUnknown(acquire, Status.EXPIRED);
+        muster.close();
+        assertThat(cluster.reported).singleElement().asString().contains("semaphore gpu acquire");
+    }
+
+    @Test
+    void anItemThatComesAfterCompleteOnTimeoutIsPutBack() {
+        var take = muster.queue("jobs").takeAsync();
+        Received sent = cluster.next();
+        assertThat(take.completeOnTimeout("none", 1, TimeUnit.MILLISECONDS)
+                        .copy()
+                        .join())
+                .isEqualTo("none");
+        sent.answer("job");
+        muster.close();
+        assertThat(cluster.next().call().operation()).isEqualTo("queue jobs put [job]");
     }
 }

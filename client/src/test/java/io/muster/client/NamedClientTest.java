@@ -194,4 +194,21 @@ class NamedClientTest {
         save.answer(null);
         assertThat(cluster.next().call().identity()).isEqualTo("ada#2");
     }
+
+    @Test
+    void aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps() {
+        assertThat(anchorAfter("a", "b")).isEqualTo(anchorAfter("b", "a", "b")).isNotEqualTo(anchorAfter("a"));
+        assertThat(anchorAfter("a")).isNotEqualTo(anchorAfter());
+    }
+
+    private static long anchorAfter(String... steps) {
+        ScriptedCluster nodes = new ScriptedCluster();
+        Muster run = threeNodes().clientName("ada").build(nodes);
+        for (String step : steps) {
+            run.step(step).counter("trees").incrementAndGetAsync();
+            nodes.next().answer(1);
+        }
+        run.counter("trees").getAsync();
+        return nodes.next().call().view().position().anchor();
+    }
 }

@@ -67,4 +67,13 @@ class NamespaceTest {
     void aBadTokenIsExplained() {
         assertThatThrownBy(() -> threeNodes().namespace("night/4")).hasMessageContaining("CLUSTER_ID/NAME/GENERATION");
     }
+
+    @Test
+    void aLookUpThatIsTurnedBackGoesAheadOfTheCallsThatWaitForIt() {
+        threeNodes().namespace("night").build(cluster).counter("trees").getAsync();
+        cluster.next().refuse(Status.NOT_SENT);
+        cluster.run(1000);
+        cluster.next().answer(6);
+        assertThat(cluster.next().call().view().namespace()).isEqualTo(6);
+    }
 }

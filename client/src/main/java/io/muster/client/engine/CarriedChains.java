@@ -51,8 +51,8 @@ final class CarriedChains {
     }
 
     void add(Chain chain) {
-        ByteBuffer digest = digestOf(chain);
-        List<@Nullable Object> saved = new ArrayList<>(List.of(digest.array()));
+        byte[] digest = digestOf(chain);
+        List<@Nullable Object> saved = new ArrayList<>(List.<Object>of(digest));
         @Nullable Result[] results = chain.progress.results();
         for (int place = 0; place < results.length; place++) {
             if (chain.isDone(place)) {
@@ -60,12 +60,12 @@ final class CarriedChains {
                 saved.add(Objects.requireNonNull(results[place]).value());
             }
         }
-        byDigest.put(digest, saved);
+        byDigest.put(ByteBuffer.wrap(digest), saved);
     }
 
     /** Gives a new chain the results that it had, if it is a repeat. */
     void resume(Chain chain) {
-        List<?> saved = byDigest.isEmpty() ? null : byDigest.remove(digestOf(chain));
+        List<?> saved = byDigest.isEmpty() ? null : byDigest.remove(ByteBuffer.wrap(digestOf(chain)));
         if (saved != null) {
             for (int i = 1; i < saved.size(); i += 2) {
                 chain.progress.succeed(((Long) saved.get(i)).intValue(), saved.get(i + 1));
@@ -74,13 +74,13 @@ final class CarriedChains {
         }
     }
 
-    private static ByteBuffer digestOf(Chain chain) {
+    private static byte[] digestOf(Chain chain) {
         try {
             MessageDigest digest = MessageDigest.getInstance("SHA-256");
             for (int i = 0; i < chain.length(); i++) {
                 digest.update(chain.operation(i).bytes());
             }
-            return ByteBuffer.wrap(digest.digest());
+            return digest.digest();
         } catch (NoSuchAlgorithmException e) {
             throw new AssertionError("every Java platform has SHA-256", e);
         }

@@ -65,8 +65,8 @@ final class DirectCluster implements Replies {
         tick();
     }
 
-    Process start(@Nullable String clientName) {
-        return new Process(clientName);
+    ClientProcess start(@Nullable String clientName) {
+        return new ClientProcess(clientName);
     }
 
     void after(long millis, Runnable action) {
@@ -122,7 +122,7 @@ final class DirectCluster implements Replies {
     }
 
     /** One client's process. */
-    final class Process implements Environment {
+    final class ClientProcess implements Environment {
         final Muster muster;
         final List<MusterException> leftByClose = new ArrayList<>();
 
@@ -135,7 +135,7 @@ final class DirectCluster implements Replies {
         private final List<Connection> connections = new ArrayList<>();
         private boolean alive = true;
 
-        Process(@Nullable String clientName) {
+        ClientProcess(@Nullable String clientName) {
             Muster.Builder builder = Muster.builder().addresses("node:1").pinned();
             muster = (clientName == null ? builder : builder.clientName(clientName)).build(this);
         }
@@ -204,11 +204,11 @@ final class DirectCluster implements Replies {
     }
 
     private final class Connection implements Link {
-        final Process process;
+        final ClientProcess process;
         final Listener listener;
         boolean open = true;
 
-        Connection(Process process, Listener listener) {
+        Connection(ClientProcess process, Listener listener) {
             this.process = process;
             this.listener = listener;
         }

@@ -36,7 +36,7 @@ class GivenUpWaitsTest {
         private final int seed;
         private final RandomGenerator random;
         private final DirectCluster cluster;
-        private final DirectCluster.Process process;
+        private final DirectCluster.ClientProcess process;
         private final Muster driver;
 
         /** Those that were put since the last delete. */

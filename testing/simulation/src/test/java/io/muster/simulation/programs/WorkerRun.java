@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerRun {
     private static final Duration LIMIT = Duration.ofMillis(30);
 
-    final DirectCluster.Process process;
+    final DirectCluster.ClientProcess process;
     int checkpointsAfterNoRoom;
     int checkpointsRefused;
 

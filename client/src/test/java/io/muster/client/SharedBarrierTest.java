@@ -1,0 +1,100 @@
+package io.muster.client;
+
+import static io.muster.client.ScriptedCluster.threeNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.client.ScriptedCluster.Received;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Anonymous parties that share a client. Only one thread runs at a time. */
+class SharedBarrierTest {
+    private final ScriptedCluster cluster = new ScriptedCluster();
+    private final Barrier step =
+            threeNodes().build(cluster).withDeadline(Duration.ofSeconds(2)).barrier("step", 3);
+    private final List<ExecutorService> threads = new ArrayList<>();
+
+    @AfterEach
+    void endThreads() {
+        threads.forEach(ExecutorService::shutdownNow);
+    }
+
+    @Test
+    void aThreadThatHasPassedDoesNotGetTheReleaseOfOneThatPaused() {
+        ExecutorService ada = newThread();
+        ExecutorService bob = newThread();
+        var late = blockOn(ada);
+        Received adas = cluster.next();
+        cluster.run(1500);
+        var passed = blockOn(bob);
+        Received bobs = cluster.next();
+        cluster.run(1000);
+        assertThat(late.handle((round, failure) -> failure).join()).hasCauseInstanceOf(OutcomeUnknownException.class);
+        adas.answer(0);
+        bobs.answer(0);
+        assertThat(passed.join()).isZero();
+
+        var nextRound = blockOn(bob);
+        assertThat(cluster.next().call().operation()).isEqualTo("barrier step await [3]");
+        var resumed = blockOn(ada);
+        cluster.next().answer(Map.of("round", 1));
+        assertThat(resumed.join()).isZero();
+        assertThat(nextRound).isNotDone();
+    }
+
+    @Test
+    void aLonePartyMayRepeatItsArrivalOnAnotherThread() {
+        var late = blockOn(newThread());
+        Received sent = cluster.next();
+        cluster.run(2000);
+        late.handle((round, failure) -> failure).join();
+
+        var repeat = blockOn(newThread());
+        cluster.assertNothingSent();
+        sent.answer(0);
+        assertThat(repeat.join()).isZero();
+    }
+
+    @Test
+    void aWaitIsRefusedIfItMayBeFromAPartyThatHasPassedOrOneThatHasNot() {
+        var cancelled = step.awaitAsync();
+        Received first = cluster.next();
+        step.awaitAsync();
+        Received second = cluster.next();
+        cancelled.cancel(false);
+        first.answer(0);
+        second.answer(0);
+
+        assertThat(step.awaitAsync().handle((round, failure) -> failure).getNow(null))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("name the parties");
+    }
+
+    private ExecutorService newThread() {
+        cluster.mayBlock = true;
+        threads.add(Executors.newSingleThreadExecutor());
+        return threads.get(threads.size() - 1);
+    }
+
+    /** Returns once the thread is blocked in its wait. */
+    private CompletableFuture<Long> blockOn(ExecutorService party) {
+        CompletableFuture<Thread> begun = new CompletableFuture<>();
+        CompletableFuture<Long> round = CompletableFuture.supplyAsync(
+                () -> {
+                    begun.complete(Thread.currentThread());
+                    return step.await();
+                },
+                party);
+        while (begun.join().getState() != Thread.State.WAITING) {
+            Thread.onSpinWait();
+        }
+        return round;
+    }
+}
