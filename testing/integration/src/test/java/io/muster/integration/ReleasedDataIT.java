@@ -11,11 +11,8 @@ import io.muster.cli.local.SparePorts;
 import io.muster.client.Muster;
 import io.muster.server.net.Address;
 import io.muster.storage.disk.FileDisk;
-import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,7 +20,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,7 +81,7 @@ class ReleasedDataIT {
                 Files.copy(file, node.data().resolve(file.getFileName()));
             }
         }
-        giveOwnMark(node);
+        ReleasedFolders.giveOwnMark(node);
         node.start(JvmFlags.forOneOf(3, false), List.of());
         try (Muster muster = clientOf(node).connect();
                 Muster night = clientOf(node).namespace("night").connect();
@@ -118,7 +114,7 @@ class ReleasedDataIT {
         "FORMAT_3, ordinary, 3"
     })
     void aClusterAnswersAsItsReleaseDid(Release release, String name, int size) throws Exception {
-        unpack(release.file(name + ".zip"));
+        ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
         List<NodeProcess> nodes = IntStream.range(0, size)
                 .mapToObj(i -> new NodeProcess(i, folder, release.address(i)))
                 .toList();
@@ -133,7 +129,7 @@ class ReleasedDataIT {
                             folder.resolve("unpacked/node-" + node.index()),
                             Files.createDirectories(node.data()),
                             StandardCopyOption.REPLACE_EXISTING);
-                    giveOwnMark(node);
+                    ReleasedFolders.giveOwnMark(node);
                 }
                 IOStream.adapt(nodes.parallelStream())
                         .forEach(node -> node.start(JvmFlags.forOneOf(size, false), List.of()));
@@ -170,7 +166,7 @@ class ReleasedDataIT {
     @ParameterizedTest
     @CsvSource({"V0_1_0, ordinary, 1", "V0_1_0, ceded, 6", "V0_2_0, ordinary, 3", "FORMAT_3, ordinary, 3"})
     void salvagedFoldersGiveWhatTheirBackupGave(Release release, String name, int count) throws Exception {
-        unpack(release.file(name + ".zip"));
+        ReleasedFolders.unpack(release.file(name + ".zip"), folder.resolve("unpacked"));
         Path file = folder.resolve("salvaged");
         Stream<Path> folders = IntStream.range(0, count).mapToObj(i -> folder.resolve("unpacked/node-" + i));
         new Shell(folder)
@@ -201,20 +197,6 @@ class ReleasedDataIT {
                 () -> shell.run("trust-disk --all --cluster", addresses).status() == 0);
         assertThat(Polling.await(Duration.ofMinutes(1), Duration.ofMillis(200), hasVouched))
                 .isTrue();
-    }
-
-    /** Otherwise another build's run of the same folder on this machine would make this one an old copy. */
-    private static void giveOwnMark(NodeProcess node) throws IOException {
-        Files.writeString(node.data().resolve("mark"), UUID.randomUUID().toString());
-    }
-
-    private void unpack(Path archive) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(archive);
-                Stream<Path> files = Files.walk(zip.getPath("/"))) {
-            for (Path file : files.toList()) {
-                Files.copy(file, Path.of(folder + "/unpacked" + file));
-            }
-        }
     }
 
     private static Muster.Builder clientOf(NodeProcess node) {

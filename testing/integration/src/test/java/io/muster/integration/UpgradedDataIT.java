@@ -1,0 +1,83 @@
+package io.muster.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.local.JvmFlags;
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.NodeProcess;
+import io.muster.cli.local.SparePorts;
+import io.muster.client.Muster;
+import io.muster.server.net.Address;
+import io.muster.storage.disk.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Both folders begin with the same entries of 0.2.0, which must replay in one as that release ran them, and in the other
+ * as 0.3.0 did. They were made by {@code scripts/record-upgraded-data}.
+ */
+@Timeout(300)
+class UpgradedDataIT {
+    private static final Path RECORDED = Path.of("src/test/resources/data-after-tasks");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.2.0-then-0.3.0"})
+    void aFolderHoldsWhatItsLastReleaseSaidAtEveryStart(String name) throws Exception {
+        NodeProcess node = unpack(name);
+        try {
+            for (int start = 0; start < 2; start++) {
+                node.start(JvmFlags.forOneOf(3, false), List.of());
+                ReleasedFolders.vouchIfAsked(new Shell(folder), node.address());
+                assertHoldsWhatWasRecorded(name, node.address());
+                node.stop();
+            }
+        } finally {
+            node.kill();
+            FileDisk.removeMark(node.data());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.2.0", "0.2.0-then-0.3.0"})
+    void soDoesItsSalvage(String name) throws Exception {
+        Shell shell = new Shell(folder);
+        Path file = folder.resolve("salvaged");
+        shell.run("salvage", file, unpack(name).data()).succeeds();
+        Path home = folder.resolve("new");
+        shell.run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", home)
+                .succeeds();
+        LocalCluster cluster = LocalCluster.open(home);
+        try {
+            shell.run("restore", file, "--cluster", cluster.addresses().getFirst())
+                    .succeeds();
+            assertHoldsWhatWasRecorded(name, cluster.addresses().getFirst());
+        } finally {
+            cluster.delete();
+        }
+    }
+
+    private NodeProcess unpack(String name) throws IOException {
+        NodeProcess node = new NodeProcess(0, folder, Address.parse("127.0.0.1:" + SparePorts.reserve()));
+        Files.createDirectories(node.data().getParent());
+        ReleasedFolders.unpack(RECORDED.resolve(name + ".zip"), node.data());
+        ReleasedFolders.giveOwnMark(node);
+        return node;
+    }
+
+    private static void assertHoldsWhatWasRecorded(String name, String address) {
+        try (Muster muster = Muster.builder().addresses(address).pinned().connect()) {
+            assertThat(RECORDED.resolve(name + ".txt"))
+                    .hasContent(muster.read("queue", "{run}jobs", "size") + " jobs, "
+                            + muster.counter("{run}trees").get() + " trees");
+        }
+    }
+}
