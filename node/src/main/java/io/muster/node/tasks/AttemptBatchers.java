@@ -121,8 +121,9 @@ public final class AttemptBatchers {
         gathered.add(writes);
         List<WorkerCall> callers = List.of(caller);
         Upload.Label label = new Upload.Label(set, batch, caller.worker);
+        long turn = BatchWrites.firstTurnOf(part, caller.port.random());
         caller.port.atEndOfTurn(() ->
-                gathered.stage(caller.port, List.of(), label, part, null, () -> WorkerCall.moveOn(callers), staged -> {
+                gathered.stage(caller.port, List.of(), label, turn, null, () -> WorkerCall.moveOn(callers), staged -> {
                     gathered.release();
                     byte[] failure = staged.failure();
                     if (failure == null) {

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The writes of some attempts, by step and slot, until they have been staged. Any thread may add to it. */
 final class BatchWrites {
-    /** A part of an attempt has its own range of turns. */
-    private static final int TURN_BITS = 24;
+    /** A part's turns have its number in the highest bits, then random ones, and then a count of its pieces. */
+    private static final int PIECE_BITS = 17;
+
+    private static final int RANDOM_BITS = 34;
 
     /** Mostly for the calls that it becomes. */
     private static final int BYTES_PER_PLACE = 768;
@@ -37,6 +39,11 @@ final class BatchWrites {
 
     BatchWrites(AtomicLong nodeBytes) {
         this.nodeBytes = nodeBytes;
+    }
+
+    /** Nodes cut one part in different ways, so each staging of it needs names of its own for its pieces. */
+    static long firstTurnOf(int part, long random) {
+        return ((long) part << RANDOM_BITS | random >>> (Long.SIZE - RANDOM_BITS)) << PIECE_BITS;
     }
 
     void add(List<AttemptWrite> writes) {
@@ -79,11 +86,11 @@ final class BatchWrites {
             BatcherPort port,
             Collection<BatcherPort> helpers,
             Label label,
-            int part,
+            long firstTurn,
             Offer.@Nullable Progress progress,
             Runnable stuck,
             Consumer<Staged> then) {
-        List<Upload.Piece> pieces = cut(part);
+        List<Upload.Piece> pieces = cut(firstTurn);
         Upload upload =
                 new Upload(port, label, pieces, progress == null ? null : Offer.of(pieces, progress), stuck, then);
         if (bytes() >= WORTH_SHARING_BYTES) {
@@ -92,10 +99,10 @@ final class BatchWrites {
         upload.start();
     }
 
-    private List<Upload.Piece> cut(int part) {
+    private List<Upload.Piece> cut(long fromTurn) {
         List<Upload.Piece> pieces = new ArrayList<>(byPlace.size());
         long firstTurn = 0;
-        long nextTurn = (long) part << TURN_BITS;
+        long nextTurn = fromTurn;
         int step = -1;
         for (Map.Entry<Place, SlotWrites> atPlace : new TreeMap<>(byPlace).entrySet()) {
             Place place = atPlace.getKey();
