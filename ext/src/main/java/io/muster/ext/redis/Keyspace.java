@@ -27,4 +27,7 @@ public interface Keyspace {
     LiveObject peekAt(byte[] key);
 
     LogRules rules();
+
+    /** Ends a command that stands alone, or a transaction. Those who wait for the values that it set get them now. */
+    void publish();
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.LiveObject;
+import io.muster.objects.simple.LiveValue;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -40,6 +41,7 @@ public final class RedisCall implements Keyspace {
     private final ByteWriter bytes = new ByteWriter();
     private final CallView inner = new CallView();
     private final List<byte[]> namesUsed = new ArrayList<>();
+    private final List<byte[]> awaitedNames = new ArrayList<>(0);
 
     public RedisCall(Dispatcher dispatcher, @Nullable NamespaceState space, long key, boolean full, Replies replies) {
         this.dispatcher = dispatcher;
@@ -147,7 +149,7 @@ public final class RedisCall implements Keyspace {
 
     @Override
     public @Nullable LiveObject peekAt(byte[] name) {
-        StoredObject object = space == null ? null : space.objects.find(keyOf(name), name, 0, name.length);
+        StoredObject object = find(name);
         return object == null ? null : object.live;
     }
 
@@ -173,7 +175,7 @@ public final class RedisCall implements Keyspace {
         inner.wrap(bytes.array(), 0, bytes.size());
         if (space == null) {
             dispatcher.readMethod(null, inner, keyOf(name));
-        } else if (!dispatcher.applyMethod(space, inner, keyOf(name), full, replies)) {
+        } else if (!applyInner(space, name, type.equals(RedisKeys.VALUE) && method.equals("set"))) {
             throw new Refusal(Status.FULL, "there is no room");
         }
         if (host.ending() == ObjectHost.Ending.LONG) {
@@ -185,6 +187,33 @@ public final class RedisCall implements Keyspace {
             throw new Refusal(status, new String(result.raw(result.remaining()), UTF_8));
         }
         return Encoded.readRest(result);
+    }
+
+    private boolean applyInner(NamespaceState in, byte[] name, boolean setsValue) {
+        StoredObject value = setsValue && rules().wakesAfterTransactions() ? find(name) : null;
+        boolean holdsWaiters = value != null && value.waits != null;
+        if (holdsWaiters) {
+            awaitedNames.add(name);
+        }
+        host.setPartial(holdsWaiters);
+        boolean ran = dispatcher.applyMethod(in, inner, keyOf(name), full, replies);
+        host.setPartial(false);
+        return ran;
+    }
+
+    @Override
+    public void publish() {
+        for (byte[] name : awaitedNames) {
+            StoredObject object = find(name);
+            if (space != null && object != null && object.live instanceof LiveValue value) {
+                host.change(space, keyOf(name), object, replies, value::wakeIfSet);
+            }
+        }
+        awaitedNames.clear();
+    }
+
+    private @Nullable StoredObject find(byte[] name) {
+        return space == null ? null : space.objects.find(keyOf(name), name, 0, name.length);
     }
 
     @Override

@@ -97,9 +97,8 @@ final class RedisHashes {
 
     static void hincrbyfloat(Keyspace space, byte[][] words, Resp reply) {
         BigDecimal amount = Scalars.decimal(words[3]);
-        byte[] held = read(space, words[1], words[2]);
         Object sum = Scalars.sum(
-                held == null ? BigDecimal.ZERO : Scalars.decimal(held, "ERR hash value is not a float"), amount);
+                find(space, words[1], words[2]), () -> amount, "ERR hash value is not a float", space.rules());
         space.call(MAP, words[1], "set", field(words[2]), sum);
         reply.bulk(Scalars.toBytes(sum));
     }

@@ -90,6 +90,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     byte[] runStep(int place, Keyspace space) {
         Resp reply = new Resp(new ByteWriter(), version);
         run(steps.get(place), space, reply, MAX_REPLY_BYTES);
+        space.publish();
         return reply.out().toArray();
     }
 
@@ -103,6 +104,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
                 break;
             } else if (verdict == Verdict.ADMITTED) {
                 run(steps.get(i), space, reply, MAX_REPLY_BYTES);
+                space.publish();
             } else {
                 reply.error(RedisError.full().reply());
             }
@@ -127,6 +129,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             overflowed |= leftOut;
             answers.add(leftOut ? LEFT_OUT : reply.out().take());
         }
+        space.publish();
         return answers.asResult();
     }
 

@@ -4,7 +4,6 @@ import static io.muster.ext.redis.RedisKeys.COUNTER;
 import static io.muster.ext.redis.RedisKeys.MAP;
 import static io.muster.ext.redis.RedisKeys.VALUE;
 
-import java.math.BigDecimal;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +87,8 @@ final class RedisStrings {
     }
 
     static void incrbyfloat(Keyspace space, byte[][] words, Resp reply) {
-        byte[] held = read(space, words[1]);
-        Object sum = Scalars.sum(held == null ? BigDecimal.ZERO : Scalars.decimal(held), Scalars.decimal(words[2]));
+        Object sum =
+                Scalars.sum(find(space, words[1]), () -> Scalars.decimal(words[2]), Scalars.NOT_A_FLOAT, space.rules());
         write(space, words[1], sum);
         reply.bulk(Scalars.toBytes(sum));
     }

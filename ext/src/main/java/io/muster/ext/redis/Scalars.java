@@ -3,15 +3,19 @@ package io.muster.ext.redis;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.Utf8;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Redis has only strings of bytes. This turns them into the values that other clients expect, and back unchanged. */
 public final class Scalars {
+    static final String NOT_A_FLOAT = "ERR value is not a valid float";
+
     private static final int LONGEST_INTEGER = 20;
     private static final int LONGEST_KEYWORD = 128;
     private static final int LONGEST_DECIMAL = 400;
@@ -95,18 +99,34 @@ public final class Scalars {
         return new RedisError("ERR increment or decrement would overflow");
     }
 
-    /** A double, so that other clients can merge into it, unless only text can hold all of its digits. */
-    static Object sum(BigDecimal held, BigDecimal amount) {
-        BigDecimal sum = held.add(amount).setScale(DECIMAL_PLACES, RoundingMode.HALF_EVEN);
+    /**
+     * Adds to a stored value or to none. The sum is a double, so that other clients can merge into it. It is text only if
+     * nothing else can hold all of its digits, and no double is being added to.
+     *
+     * @param otherwise the error for a value that is no number
+     */
+    static Object sum(@Nullable Object stored, Supplier<BigDecimal> given, String otherwise, LogRules rules) {
+        byte[] digitsHeld = toBytes(stored);
+        BigDecimal held = digitsHeld == null ? BigDecimal.ZERO : decimal(digitsHeld, otherwise);
+        BigDecimal amount = given.get();
+        boolean staysDouble =
+                rules.keepsDoublesWhenAdding() && (stored instanceof Double || (stored == null && isDouble(amount)));
+        BigDecimal sum =
+                staysDouble ? held.add(amount) : held.add(amount).setScale(DECIMAL_PLACES, RoundingMode.HALF_EVEN);
         if (Double.isInfinite(sum.doubleValue())) {
             throw new RedisError("ERR increment would produce NaN or Infinity");
         }
         String digits = sum.stripTrailingZeros().toPlainString();
-        return format(sum.doubleValue()).equals(digits) ? sum.doubleValue() : digits;
+        return staysDouble || format(sum.doubleValue()).equals(digits) ? sum.doubleValue() : digits;
+    }
+
+    private static boolean isDouble(BigDecimal number) {
+        return Double.isFinite(number.doubleValue())
+                && BigDecimal.valueOf(number.doubleValue()).compareTo(number) == 0;
     }
 
     static BigDecimal decimal(byte[] bytes) {
-        return decimal(bytes, "ERR value is not a valid float");
+        return decimal(bytes, NOT_A_FLOAT);
     }
 
     /** Length and exponent are bounded, as either could make a sum take minutes. */

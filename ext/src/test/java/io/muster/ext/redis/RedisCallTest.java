@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RedisCallTest {
@@ -183,6 +184,30 @@ class RedisCallTest {
 
         assertThat(group.call(script(generated(2, 1), true, commands))).isEqualTo(Status.FULL);
         assertThat(group.state.view().objectCount()).isZero();
+    }
+
+    @Test
+    void aWaiterGetsOnlyWhatATransactionOrCommandLeaves() {
+        long waiter = group.send(generated(2, 1).call("value", "k", "await"));
+        long other = group.send(generated(2, 2).call("value", "{k}2", "await"));
+        long third = group.send(generated(2, 3).call("value", "{k}3", "await"));
+
+        group.call(script(generated(3, 1), true, "SETNX k default", "SET k final"));
+        assertThat(run("MSET {k}2 first {k}2 second", "SET {k}3 first", "SET {k}3 second"))
+                .isEqualTo("+OK +OK +OK");
+
+        assertThat(Stream.of(waiter, other, third).map(group::answer)).containsExactly("final", "second", "first");
+        assertThat(group.state.view().waiterCount()).isZero();
+    }
+
+    @Test
+    void aDoubleStaysOneWhateverIsAddedToIt() {
+        group.send(generated(2, 1).call("map", "k", "merge", "sum", 0.13436424411240122));
+        run("HINCRBYFLOAT k sum 1.5", "HINCRBYFLOAT k tiny 1e-30", "HINCRBYFLOAT k long 0.12345678901234567891");
+
+        assertThat(group.call(reader().call("map", "k", "all")))
+                .isEqualTo(Map.of("sum", 1.6343642441124011, "tiny", 1e-30, "long", 0.12345678901234568));
+        assertThat(run("INCRBYFLOAT {k}v 0.1", "INCRBYFLOAT {k}v 0.2")).isEqualTo("$3 0.1 $3 0.3");
     }
 
     private String run(String... commands) {

@@ -223,4 +223,14 @@ public enum LogRules {
     public boolean hasCheckableOutcomes() {
         return isSince(4);
     }
+
+    /** Before, the waiters on a value got the first that a Redis transaction wrote, though no read could see that. */
+    public boolean wakesAfterTransactions() {
+        return isSince(4);
+    }
+
+    /** Before, a Redis increment turned a double into text if the sum had more digits than a double. */
+    public boolean keepsDoublesWhenAdding() {
+        return isSince(4);
+    }
 }

@@ -27,6 +27,11 @@ public interface Invocation extends Context {
         return null;
     }
 
+    /** Whether it is one of several that take effect together, so that no waiter may be shown what it leaves. */
+    default boolean isPartial() {
+        return false;
+    }
+
     /** Answers with a result as {@link Values#result} makes it. Calls given the same array share it. */
     void complete(byte[] result);
 

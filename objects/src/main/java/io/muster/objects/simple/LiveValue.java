@@ -89,9 +89,17 @@ public final class LiveValue implements LiveObject {
         call.reserveResult(waiters.size() == 0 ? 0 : value.length);
         call.reserve(value.length - StoredValues.resultLength(stored));
         stored = StoredValues.of(value);
-        if (isSet()) {
+        if (isSet() && !call.isPartial()) {
             waiters.clear();
             call.wakeAll(value);
+        }
+    }
+
+    /** Once the last of some partial calls has run. */
+    public void wakeIfSet(Context context) {
+        if (isSet() && waiters.size() > 0) {
+            waiters.clear();
+            context.wakeAll(result());
         }
     }
 

@@ -70,6 +70,7 @@ public final class ObjectHost implements Invocation {
 
     private long key;
     private boolean mayChange;
+    private boolean partial;
     private boolean hasValue;
     private boolean hasResult;
     private long value;
@@ -345,6 +346,16 @@ public final class ObjectHost implements Invocation {
     @Override
     public @Nullable Holder holder() {
         return holder;
+    }
+
+    /** For a hook, which must then see to the waiters itself. */
+    public void setPartial(boolean isPartial) {
+        partial = isPartial;
+    }
+
+    @Override
+    public boolean isPartial() {
+        return partial;
     }
 
     @Override
