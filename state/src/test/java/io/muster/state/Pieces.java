@@ -28,6 +28,22 @@ public final class Pieces {
         return batch.toArray();
     }
 
+    /** What a restore would tell the groups to expect. */
+    public static long unpackedBytesOf(GroupState state) {
+        long[] sum = {0};
+        Unpacker.Sink sink = new Unpacker.Sink() {
+            @Override
+            public void accept(int start, int end, ByteWriter piece) {}
+
+            @Override
+            public void expect(int slot, long unpackedBytes) {
+                sum[0] += unpackedBytes;
+            }
+        };
+        Replica.drain(state.freeze()).forEach(new Unpacker(sink, new ListSpill())::add);
+        return sum[0];
+    }
+
     private static final class ListSpill implements Unpacker.Spill {
         private final List<byte[]> kept = new ArrayList<>();
 

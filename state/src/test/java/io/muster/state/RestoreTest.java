@@ -1,14 +1,19 @@
 package io.muster.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.muster.protocol.CallView;
+import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.state.api.GroupState;
+import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Pauses, and snapshots taken apart and loaded into groups of other shapes. */
@@ -26,6 +31,52 @@ class RestoreTest {
                 .isInstanceOf(Map.class);
         range(target, "restore-finish", 1);
         assertThat(target.restored().digest()).isEqualTo(target.digest());
+    }
+
+    @Test
+    void vectorsThatAreSmallInABackupAreWeighedBeforeTheyAreUnpacked() {
+        long sequence = 0;
+        for (double term : List.of(0.1, 0.2, 1e-40, 1e300)) {
+            int[] places = IntStream.range(0, 9000).map(i -> 200 * i).toArray();
+            double[] values =
+                    DoubleStream.generate(() -> term).limit(places.length).toArray();
+            SparseDoubles sparse = new SparseDoubles(2 << 20, places, values);
+            source.call(Caller.generated(1, ++sequence).call("map", "m", "merge", "sum", sparse));
+            source.call(Caller.generated(1, ++sequence)
+                    .call("allreduce", "a", "contribute", 99, sequence, 0, "sum", sparse));
+        }
+        source.call(Caller.generated(1, ++sequence).call("map", "m", "set", "packed", new long[2 << 20]));
+        source.call(Caller.generated(1, ++sequence).call("map", "m", "set", "short", new long[50_000]));
+
+        assertThat(Pieces.unpackedBytesOf(source.state))
+                .isCloseTo(source.state.view().bytes(), withinPercentage(5));
+    }
+
+    @Test
+    void aBatchWaitsForRoomToUnpackAndIsRefusedIfThereIsNone() {
+        long mebibyte = 1 << 20;
+        source.call(Caller.generated(1, 1).call("map", "m", "set", "packed", new long[1 << 20]));
+        Object[] load = {1, 1, Pieces.inOneBatch(source.state), true, Pieces.unpackedBytesOf(source.state)};
+        range(target, "restore-begin", 1, "b");
+
+        target.state.allow(new Room(100 * mebibyte, mebibyte, mebibyte, false));
+        assertThat(range(target, "restore-load", load)).isEqualTo(Status.FULL);
+        target.state.allow(new Room(mebibyte, 100 * mebibyte, 100 * mebibyte, false));
+        assertThat(range(target, "restore-load", load)).isEqualTo(Status.LATER);
+        assertThat(target.state.view().objectCount()).isZero();
+
+        target.state.allow(new Room(target.state.view().charges().putOff(), 100 * mebibyte, 100 * mebibyte, false));
+        assertThat(range(target, "restore-load", load)).isInstanceOf(Map.class);
+        assertThat(range(target, "restore-load", load)).as("a second copy").isInstanceOf(Map.class);
+        assertThat(target.state.view().objectCount()).isOne();
+    }
+
+    @Test
+    void aRestoreDoesNotBeginWithAnItemThatNoCallCouldBring() {
+        target.state.allow(new Room(0, 80 << 20, 80 << 20, false));
+
+        assertThat(range(target, "restore-begin", 1, "b", 50_000_000)).isEqualTo(Status.FULL);
+        assertThat(range(target, "restore-begin", 1, "b", 16 << 20)).isInstanceOf(Map.class);
     }
 
     @Test

@@ -14,6 +14,7 @@ final class Loading implements Unpacker.Sink {
     /** A group applies a batch at one go, so it is kept to a few milliseconds' work. */
     private static final int BATCH_BYTES = 128 << 10;
 
+    private static final int BATCH_UNPACKED_BYTES = 4 << 20;
     private static final int CALL_BYTES = 4 << 20;
 
     private final Ranges ranges;
@@ -37,6 +38,15 @@ final class Loading implements Unpacker.Sink {
         }
     }
 
+    @Override
+    public void expect(int slot, long unpackedBytes) {
+        Lane lane = lanes.floorEntry(slot).getValue();
+        if (lane.unpackedBytes + unpackedBytes > BATCH_UNPACKED_BYTES) {
+            lane.send();
+        }
+        lane.unpackedBytes += unpackedBytes;
+    }
+
     /** Returns once every piece is committed. */
     void flush() {
         lanes.values().forEach(Lane::send);
@@ -50,6 +60,7 @@ final class Loading implements Unpacker.Sink {
         final ByteWriter batch = new ByteWriter();
         CompletableFuture<?> underWay = CompletableFuture.completedFuture(null);
         long sent;
+        long unpackedBytes;
 
         Lane(int start, int end) {
             this.start = start;
@@ -61,8 +72,14 @@ final class Loading implements Unpacker.Sink {
                 int to = Math.min(batch.size(), from + CALL_BYTES);
                 byte[] bytes = Arrays.copyOfRange(batch.array(), from, to);
                 underWay.join();
-                underWay = ranges.changeAsync(start, end, "restore-load", attempt, ++sent, bytes, to == batch.size());
+                boolean complete = to == batch.size();
+                long room = complete ? unpackedBytes : 0;
+                underWay = ranges.changeAsync(start, end, "restore-load", attempt, ++sent, bytes, complete, room);
             }
+            if (batch.size() > CALL_BYTES) {
+                underWay.join(); // A node holds several copies of such a batch, and has room for those of one.
+            }
+            unpackedBytes = 0;
             batch.clear();
         }
     }

@@ -30,9 +30,12 @@ public final class RestoreCommand implements Callable<Integer> {
     @Mixin
     private final ClusterOptions cluster = new ClusterOptions();
 
+    private int largestItemBytes;
+
     @Override
     public Integer call() throws IOException {
-        BackupFile.Summary backup = BackupFile.check(file);
+        BackupFile.Summary backup =
+                BackupFile.read(file, _ -> chunk -> largestItemBytes = Math.max(largestItemBytes, chunk.length));
         try (Muster muster = cluster.client().connect()) {
             Ranges ranges = new Ranges(muster);
             List<Ranges.Answer> groups = ranges.read(0, Slots.DIRECTORY + 1, "restore-status");
@@ -80,12 +83,12 @@ public final class RestoreCommand implements Callable<Integer> {
         ranges.change(groups, "restore-finish", attempt);
     }
 
-    private static List<Ranges.Answer> begin(
+    private List<Ranges.Answer> begin(
             Ranges ranges, List<Ranges.Answer> groups, long attempt, BackupFile.Summary backup) {
         try {
-            return ranges.change(groups, "restore-begin", attempt, backup.label());
+            return ranges.change(groups, "restore-begin", attempt, backup.label(), largestItemBytes);
         } catch (CompletionException e) {
-            // A client wrote first. The cluster is its own, so the groups that did close must open again.
+            // A client wrote first, or a node is too small. So the groups that did close must open again.
             if (e.getCause() instanceof DidNotHappenException
                     && groups.stream().allMatch(RestoreCommand::isUntouched)) {
                 ranges.change(groups, "restore-cancel", attempt);

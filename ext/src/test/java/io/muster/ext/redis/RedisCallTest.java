@@ -206,7 +206,7 @@ class RedisCallTest {
         run("HINCRBYFLOAT k sum 1.5", "HINCRBYFLOAT k tiny 1e-30", "HINCRBYFLOAT k long 0.12345678901234567891");
 
         assertThat(group.call(reader().call("map", "k", "all")))
-                .isEqualTo(Map.of("sum", 1.6343642441124011, "tiny", 1e-30, "long", 0.12345678901234568));
+                .isEqualTo(Map.of("sum", 1.634364244112401, "tiny", 1e-30, "long", 0.12345678901234568));
         assertThat(run("INCRBYFLOAT {k}v 0.1", "INCRBYFLOAT {k}v 0.2")).isEqualTo("$3 0.1 $3 0.3");
     }
 

@@ -4,6 +4,7 @@ import io.muster.placement.map.HousekeepingSettings;
 import io.muster.protocol.Limits;
 import io.muster.replication.Timing;
 import io.muster.state.GroupStates;
+import io.muster.state.core.Room;
 
 /**
  * A node's timeouts and budgets.
@@ -36,9 +37,6 @@ public record NodeSettings(
     /** How often a node may hold a large call at once: as it arrives from a client and two peers, is logged and is passed on. */
     private static final int COPIES_OF_A_CALL = 11;
 
-    /** Each replica holds such a call's pieces, the whole call, its checked value and what is stored of that. */
-    public static final int ROOM_PER_LONG_CALL = 4;
-
     private static final long ALWAYS_TAKEN_BYTES = 2 << 20;
 
     public static NodeSettings defaults(long memoryBytes) {
@@ -70,10 +68,10 @@ public record NodeSettings(
         return (int) payload + Limits.MAX_FRAME_BYTES - Limits.MAX_PAYLOAD_BYTES;
     }
 
-    /** A call that is more than modest must also find {@link #ROOM_PER_LONG_CALL} in what its groups are offered. */
+    /** A call that is more than modest must also find {@link Room#PER_BYTE_OF_LONG_CALL} in what its groups are offered. */
     public long largestCallBeside(long heldBytes) {
         long passing = (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
-        long offered = (stateBytes - heldBytes) * 3 / 4 / ROOM_PER_LONG_CALL;
+        long offered = (stateBytes - heldBytes) * 3 / 4 / Room.PER_BYTE_OF_LONG_CALL;
         return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
     }
 

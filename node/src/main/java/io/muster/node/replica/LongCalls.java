@@ -2,7 +2,6 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
 import io.muster.node.entry.EntryBatch;
-import io.muster.node.env.NodeSettings;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
@@ -35,7 +34,7 @@ final class LongCalls {
     /** Returns whether the primary may take the calls. Otherwise they have been dealt with. */
     boolean admit(CallSection calls, Primary primary) {
         if (calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES
-                || primary.room().forRecords() >= (long) NodeSettings.ROOM_PER_LONG_CALL * calls.length()) {
+                || primary.room().forRecords() >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
             return true;
         }
         Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());

@@ -2,6 +2,7 @@ package io.muster.objects.core;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import java.util.function.ToLongFunction;
 
 /** One object's state. All its methods are called by one thread. */
 public interface LiveObject {
@@ -49,6 +50,14 @@ public interface LiveObject {
      */
     default boolean resumesRestore() {
         return false;
+    }
+
+    /**
+     * Takes each part of one saved state in turn, and tells the heap that {@link #restore} would add for it beyond a few
+     * times the part's size. It does not use this object, and builds nothing.
+     */
+    default ToLongFunction<ByteReader> partWeigher() {
+        return part -> 0;
     }
 
     /** An estimate of the heap that the object holds, in constant time. It differs between replicas, so no call may go by it. */

@@ -12,12 +12,14 @@ import io.muster.objects.core.Invocation;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Key;
+import io.muster.objects.vectors.SavedSizes;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Layout;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of a map. It extends its contents rather than holding them, to save each map an object. */
@@ -72,6 +74,12 @@ public final class LiveMap extends Entries {
             }
             default -> applyOther(call, new Arguments(call));
         }
+    }
+
+    @Override
+    public ToLongFunction<ByteReader> partWeigher() {
+        SavedSizes sizes = new SavedSizes();
+        return part -> MapSnapshot.weigh(part, sizes);
     }
 
     /** The key's value in one of the forms of {@link StoredValues}, or null. */

@@ -4,6 +4,7 @@ import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.RecordRuns;
 import io.muster.objects.values.Key;
 import io.muster.objects.vectors.Accumulator;
+import io.muster.objects.vectors.SavedSizes;
 import io.muster.objects.vectors.StoredValues;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
@@ -67,6 +68,18 @@ final class MapSnapshot implements LiveObject.Saved {
                 throw RecordRuns.unknown(kind);
             }
         }
+    }
+
+    /** As {@link LiveObject#partWeigher}. */
+    static long weigh(ByteReader part, SavedSizes sizes) {
+        long bytes = 0;
+        for (int kind = part.u8(); kind != END; kind = part.u8()) {
+            Key.read(part, "a saved key");
+            int length = part.i32();
+            ByteReader piece = new ByteReader(part.array(), part.skip(length), length);
+            bytes += kind == ENTRY ? sizes.ofFirstPiece(piece) : sizes.ofLaterPiece(piece);
+        }
+        return bytes;
     }
 
     private boolean hasEntriesLeft() {

@@ -16,16 +16,20 @@ import io.muster.objects.core.RecordRuns;
 import io.muster.objects.rendezvous.Contribution.Terms;
 import io.muster.objects.values.CommonResults;
 import io.muster.objects.values.Refusal;
+import io.muster.objects.vectors.SavedSizes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -373,6 +377,18 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
                 default -> finished.restore(tag, part);
             }
         });
+    }
+
+    @Override
+    public ToLongFunction<ByteReader> partWeigher() {
+        SavedSizes sizes = new SavedSizes();
+        Set<Long> begun = new HashSet<>();
+        return part -> {
+            if (part.u8() != RoundsSnapshot.PIECE) {
+                return 0;
+            }
+            return begun.add(part.varint()) ? sizes.ofFirstPiece(OpenSum.skipHeader(part)) : sizes.ofLaterPiece(part);
+        };
     }
 
     private void restoreOpen(int tag, ByteReader in) {

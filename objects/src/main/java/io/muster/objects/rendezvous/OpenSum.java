@@ -121,6 +121,13 @@ final class OpenSum extends OpenRound {
         return new OpenSum(number, in.natural(), Merge.read(in), readParties(in), Accumulator.readFirstPiece(in));
     }
 
+    static ByteReader skipHeader(ByteReader in) {
+        in.natural();
+        Merge.read(in);
+        readParties(in);
+        return in;
+    }
+
     void readLaterPiece(ByteReader in) {
         accumulator.readLaterPiece(in);
     }

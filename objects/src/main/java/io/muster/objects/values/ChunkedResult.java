@@ -65,6 +65,14 @@ public final class ChunkedResult {
         return new ChunkedResult(filled, length);
     }
 
+    /** Moves from the start of a first piece to the tag of the value in it. */
+    public static void skipToValue(ByteReader firstPiece) {
+        firstPiece.skip(1);
+        firstPiece.varint(); // The length.
+        firstPiece.varint(); // The first chunk.
+        firstPiece.skip(1); // The result's status.
+    }
+
     /** Returns the chunk that the next piece starts with, or 0 after the last piece. */
     public int writePiece(ByteWriter out, int first) {
         if (first == 0) {

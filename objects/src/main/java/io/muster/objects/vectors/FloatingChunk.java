@@ -100,6 +100,17 @@ final class FloatingChunk extends Chunk {
         return bytes + (in.bool() ? LayerCodec.skip(in, length) : 0);
     }
 
+    /** Returns the heap that {@link #read} would take beyond the first layer. */
+    static int skipToWeigh(ByteReader in, int length) {
+        int depth = readDepth(in);
+        int bytes = depth >= USUAL_DEPTH ? HEAP_BYTES_PER_LAYER + Double.BYTES * length : 0;
+        for (int layer = 0; layer < depth; layer++) {
+            int asLower = LayerCodec.skip(in, length);
+            bytes += layer < USUAL_DEPTH ? 0 : asLower;
+        }
+        return bytes + (in.bool() ? LayerCodec.skip(in, length) : 0);
+    }
+
     /** From what {@link #toCells} gave. */
     static FloatingChunk ofCells(double[] cells, int length, boolean hasExcess) {
         FloatingChunk chunk = new FloatingChunk(length, Arrays.copyOf(cells, length));

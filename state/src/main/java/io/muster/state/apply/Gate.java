@@ -132,6 +132,14 @@ public final class Gate {
         fragments = new byte[0];
     }
 
+    boolean awaitsBatch(long ofAttempt, long number) {
+        return ofAttempt == attempt && isRestoring() && number == lastBatch + 1;
+    }
+
+    int fragmentBytes() {
+        return fragments.length;
+    }
+
     void load(long ofAttempt, long number, byte[] bytes, boolean complete, Consumer<byte[]> loader, LogRules rules) {
         require(ofAttempt == attempt && isRestoring(), "another restore has taken over");
         require(stage != Stage.BROKEN, NOT_WHOLE);

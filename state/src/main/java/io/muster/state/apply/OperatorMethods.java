@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * <ul>
  *   <li>{@code pause ID}, and {@code resume ID}, whose {@code held} says that the pause had not run out.
  *   <li>{@code restore-status} (a read): {@code empty}, {@code stage}, {@code backup} and {@code attempt}.
- *   <li>{@code restore-begin ATTEMPT BACKUP}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE}, {@code restore-finish
+ *   <li>{@code restore-begin ATTEMPT BACKUP [LARGEST_ITEM]}, {@code restore-load ATTEMPT NUMBER BYTES COMPLETE [UNPACKED]},
+ *       {@code restore-finish
  *       ATTEMPT} and {@code restore-cancel ATTEMPT}.
  *   <li>Those of the {@link CallHook}.
  * </ul>
@@ -54,24 +55,55 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
         switch (method) {
             case "pause" -> gate.pause(number(in), loader.namespaces().clocks.now);
             case "resume" -> result.put("held", gate.resume(number(in)));
-            case "restore-begin" -> gate.beginRestore(number(in), next(in, String.class), loader.isEmpty());
+            case "restore-begin" -> begin(number(in), next(in, String.class), sizeIn(in));
             case "restore-load" -> {
                 if (full) {
-                    throw new Refusal(Status.FULL, "a node is short of memory or disk: add nodes, and restore again");
+                    throw noRoom();
                 }
-                gate.load(
-                        number(in),
-                        number(in),
-                        next(in, byte[].class),
-                        next(in, Boolean.class),
-                        loader::load,
-                        loader.host().rules());
+                load(number(in), number(in), next(in, byte[].class), next(in, Boolean.class), sizeIn(in));
             }
             case "restore-finish" ->
                 gate.finishRestore(number(in), loader.host().rules());
             case "restore-cancel" -> gate.cancelRestore(number(in));
             default -> throw noSuchMethod(method);
         }
+    }
+
+    /** An item is restored only where a call could have brought it. That is judged once, while the nodes are empty. */
+    private void begin(long attempt, String backup, long largestItemBytes) {
+        if (!gate.isRestoring() && !loader.host().account.takesCallOf(largestItemBytes)) {
+            throw new Refusal(
+                    Status.FULL,
+                    "the backup holds an item of " + largestItemBytes + " bytes, which needs nodes with larger heaps");
+        }
+        gate.beginRestore(attempt, backup, loader.isEmpty());
+    }
+
+    private void load(long attempt, long number, byte[] bytes, boolean complete, long unpackedBytes) {
+        Verdict verdict = gate.awaitsBatch(attempt, number)
+                ? loader.host().account.admitBatch(bytes.length, unpackedBytes)
+                : Verdict.ADMITTED;
+        switch (verdict) {
+            case ADMITTED ->
+                gate.load(
+                        attempt,
+                        number,
+                        bytes,
+                        complete,
+                        loader::load,
+                        loader.host().rules());
+            case PUT_OFF -> throw new Refusal(Status.LATER, "the replicas have yet to set room aside");
+            case REFUSED -> throw noRoom();
+        }
+    }
+
+    /** Earlier releases ignored whatever followed their last argument. */
+    private long sizeIn(ByteReader in) {
+        return in.hasMore() && loader.host().rules().admitsEveryCall() ? number(in) : 0;
+    }
+
+    private static Refusal noRoom() {
+        return new Refusal(Status.FULL, "a node is short of memory or disk: add nodes, and restore again");
     }
 
     private static Refusal noSuchMethod(String method) {

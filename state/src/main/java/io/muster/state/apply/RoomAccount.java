@@ -4,10 +4,12 @@ import io.muster.objects.compat.LogRules;
 import io.muster.objects.values.Refusal;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
+import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
+import io.muster.state.core.SnapshotFormat;
 import io.muster.state.records.CallRecord;
 import io.muster.state.records.ResultPool;
 
@@ -80,6 +82,29 @@ final class RoomAccount {
     /** A backup of a full cluster holds records that were in the reserve, so a restore may use that too. */
     boolean refusesRestore(boolean full) {
         return rules().countsRoom() ? room.diskLow() || room.forRecords() <= 0 : full;
+    }
+
+    /** Whether the replicas could hold the copies of a call of this length. */
+    boolean takesCallOf(long bytes) {
+        return bytes <= Limits.MODEST_PAYLOAD_BYTES + SnapshotFormat.CHUNK_BYTES
+                || room.forRecords() >= Room.PER_BYTE_OF_LONG_CALL * bytes;
+    }
+
+    /**
+     * Charges a restore's batch, if it is admitted. A quarter of the free room is never offered to one call, but a backup
+     * of a full cluster needs that too, so only three quarters of the batch must be granted.
+     */
+    Verdict admitBatch(int length, long unpackedBytes) {
+        long charge = Math.max(0, unpackedBytes - (long) PREPAID_PER_BYTE * length);
+        long wanted = charge / 4 * 3;
+        if (wanted > 0 && wanted > room.forRecords()) {
+            return Verdict.REFUSED;
+        } else if (wanted > 0 && wanted > room.ceiling() - clocks.charged) {
+            putOffBytes += wanted;
+            return Verdict.PUT_OFF;
+        }
+        clocks.charged += charge;
+        return Verdict.ADMITTED;
     }
 
     /** The sum of what the calls that were put off would have been charged. It is not replicated. */

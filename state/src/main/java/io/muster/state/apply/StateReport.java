@@ -71,7 +71,7 @@ record StateReport(
 
     @Override
     public long bytes() {
-        return namespaces.bytes();
+        return namespaces.bytes() + gate.fragmentBytes();
     }
 
     @Override

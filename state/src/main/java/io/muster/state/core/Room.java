@@ -18,6 +18,9 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
     public static final int SLIGHT_BYTES = 256;
 
+    /** Each replica holds a long call's pieces, the whole call, its checked value and what is stored of that. */
+    public static final int PER_BYTE_OF_LONG_CALL = 4;
+
     private static final long NO_LIMIT = 1L << 61;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
 

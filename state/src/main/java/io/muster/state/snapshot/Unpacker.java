@@ -2,6 +2,8 @@ package io.muster.state.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.BuiltInTypes;
+import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
@@ -15,7 +17,11 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +42,15 @@ public final class Unpacker {
     /** Every group's snapshot is read at once, so none may hold much. */
     private static final int LARGEST_HELD_PART_BYTES = 256 << 10;
 
+    private static final Map<String, ObjectType> BUILT_IN =
+            BuiltInTypes.all().stream().collect(Collectors.toUnmodifiableMap(ObjectType::name, type -> type));
+
     /** Where pieces go. The writer is reused. */
     public interface Sink {
         void accept(int start, int end, ByteWriter piece);
+
+        /** Comes before a piece for this slot that will take so much more heap than its size suggests. */
+        default void expect(int slot, long unpackedBytes) {}
     }
 
     /** Keeps bytes for later, outside the heap. */
@@ -58,6 +70,7 @@ public final class Unpacker {
     private final LongArrayList resultPlaces = new LongArrayList();
     private final LongArrayList floorPlaces = new LongArrayList();
     private final Map<Sent, Long> sentHashes = new HashMap<>();
+    private final Set<String> deployedNames = new HashSet<>();
     private final ByteWriter body = new ByteWriter();
     private final ByteWriter piece = new ByteWriter();
 
@@ -99,6 +112,7 @@ public final class Unpacker {
         private boolean wanted;
         private int slot;
         private boolean first;
+        private ToLongFunction<ByteReader> weigher = _ -> 0;
 
         /** Held back until it is known whether it is the last. An empty one stands in for a large one that has gone. */
         private byte @Nullable [] heldPart;
@@ -121,6 +135,7 @@ public final class Unpacker {
 
         @Override
         public void type(ByteReader saved) {
+            deployedNames.add(new ByteReader(saved.array(), saved.position(), saved.remaining()).text());
             body.u8(SnapshotFormat.TYPE).raw(saved.array(), saved.position(), saved.remaining());
             emit(reader.start(), reader.end());
         }
@@ -132,6 +147,7 @@ public final class Unpacker {
             wanted = whole && !new String(typeName, UTF_8).equals(Gate.CLUSTER_TYPE);
             slot = Slots.ofKey(key);
             first = true;
+            weigher = weigherOf(new String(typeName, UTF_8));
             timer = -1;
             waiters.clear();
         }
@@ -200,6 +216,12 @@ public final class Unpacker {
             }
         }
 
+        /** A deployed type may have the name of a built-in one that is newer, and then hides it. */
+        private ToLongFunction<ByteReader> weigherOf(String typeName) {
+            ObjectType builtIn = deployedNames.contains(typeName) ? null : BUILT_IN.get(typeName);
+            return builtIn == null ? _ -> 0 : builtIn.create().partWeigher();
+        }
+
         private void writeResult(Sent sent, int mark) {
             Long hash = sentHashes.get(sent);
             if (hash != null) {
@@ -215,6 +237,10 @@ public final class Unpacker {
 
         private void emitPart(ByteReader part, boolean last) {
             if (wanted) {
+                if (part.hasMore()) {
+                    sink.expect(
+                            slot, weigher.applyAsLong(new ByteReader(part.array(), part.position(), part.remaining())));
+                }
                 body.u8(SnapshotFormat.OBJECT)
                         .raw(identity)
                         .bool(first)
