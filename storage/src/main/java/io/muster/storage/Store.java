@@ -118,6 +118,9 @@ public interface Store {
         /** Feeds the group's snapshot to the consumer, chunk by chunk. Different groups may be read in parallel. */
         SnapshotCondition readSnapshot(int group, Consumer<byte[]> chunks);
 
+        /** Keeps the group's snapshot, if its file is there, for salvage. The group must then be erased. */
+        void setSnapshotAside(int group);
+
         /**
          * Reads every group's entries after its snapshot from the disk, one at a time and in the order in which they were
          * written. A group's indexes are consecutive. It must come before the first {@link Store#flush}.

@@ -133,6 +133,7 @@ final class GroupLoader {
                 || (first != null && first.index() != start.header().position().index() + 1)) {
             if (!empty) {
                 LOG.error("Group {}: its data on disk is damaged, and will be refilled from its peers", id);
+                contents.setSnapshotAside(id);
             }
             groups.addEmpty(
                     id,

@@ -133,6 +133,9 @@ public final class StoredReplicas {
         }
 
         @Override
+        public void setSnapshotAside(int group) {}
+
+        @Override
         public void readEntries(Consumer<Store.LoggedEntry> entries) {
             whole.readEntries(entries);
         }

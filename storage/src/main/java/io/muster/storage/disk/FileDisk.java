@@ -256,7 +256,12 @@ public final class FileDisk implements Disk, Closeable {
         @Override
         public void read(long position, byte[] into, int offset, int length) throws IOException {
             moveOver(position, length);
-            file.readFully(into, offset, length);
+            try {
+                file.readFully(into, offset, length);
+            } catch (IOException e) {
+                filePointer = -1; // It stopped somewhere on the way.
+                throw e;
+            }
         }
 
         @Override

@@ -8,15 +8,21 @@ import static io.muster.storage.disk.Framing.PREAMBLE_CHECKSUM_AT;
 
 import io.muster.protocol.ByteReader;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a file's frames in order, up to the first that is not whole. */
+/** Reads a file's frames in order, up to the first that is not whole. One with a sector that cannot be read is not. */
 public final class FrameScanner {
     private static final int READ_BYTES = 256 << 10;
+    private static final int SECTOR_BYTES = 512;
+    private static final int PAGE_BYTES = 4096;
 
     private final Disk.Handle file;
     private final long fileBytes;
     private final ByteReader payload = new ByteReader(new byte[0]);
+    private final NavigableSet<Long> unreadablePages = new TreeSet<>();
     private byte[] window = new byte[0];
     private long windowStart;
     private int windowBytes;
@@ -73,7 +79,9 @@ public final class FrameScanner {
         int length = getInt(window, at + Framing.LENGTH_AT);
         int checksum = getInt(window, at + Framing.PAYLOAD_CHECKSUM_AT);
         int payloadAt = fetch(position + HEADER_BYTES, length);
-        if (payloadAt < 0 || Framing.checksum(window, payloadAt, length) != checksum) {
+        if (payloadAt < 0
+                || Framing.checksum(window, payloadAt, length) != checksum
+                || isUnreadableBefore(position + HEADER_BYTES + length)) {
             return null;
         }
         position += HEADER_BYTES + length;
@@ -83,7 +91,23 @@ public final class FrameScanner {
     /** Whether a frame was at least begun where reading stopped. */
     public boolean stoppedAtBrokenFrame() throws IOException {
         int at = fetch(position, HEADER_BYTES);
-        return at >= 0 && (hasSalt(at) || hasHeaderChecksum(at, position));
+        return at >= 0 && (hasSaltToEndOfSector(at) || hasHeaderChecksum(at, position));
+    }
+
+    /** Whether the disk has refused any of the bytes that were read from that place on. */
+    public boolean stoppedAtUnreadableBytes() {
+        return isUnreadableBefore(fileBytes);
+    }
+
+    private boolean isUnreadableBefore(long end) {
+        Long page = unreadablePages.higher(position - PAGE_BYTES);
+        return page != null && page < end;
+    }
+
+    /** The rest of it may have gone with the next sector. */
+    private boolean hasSaltToEndOfSector(int at) {
+        long bytes = Math.min(Long.BYTES, SECTOR_BYTES - position % SECTOR_BYTES);
+        return Long.numberOfTrailingZeros(getLong(window, at) ^ salt) >= bytes * Byte.SIZE;
     }
 
     /** Whether another frame was begun anywhere beyond the place where reading stopped. */
@@ -121,10 +145,29 @@ public final class FrameScanner {
         int wanted = (int) Math.min(fileBytes - from, Math.max(count, READ_BYTES));
         byte[] target = wanted > window.length ? new byte[wanted] : window;
         System.arraycopy(window, windowBytes - kept, target, 0, kept);
-        file.read(from + kept, target, kept, wanted - kept);
+        try {
+            file.read(from + kept, target, kept, wanted - kept);
+        } catch (IOException _) {
+            readByPages(from + kept, target, kept, wanted);
+        }
         window = target;
         windowStart = from;
         windowBytes = wanted;
         return 0;
+    }
+
+    /** A disk reports a bad sector by refusing the read. What lies around it may be sound. */
+    private void readByPages(long start, byte[] into, int offset, int end) {
+        for (int at = offset, count; at < end; at += count) {
+            long from = start + at - offset;
+            long page = from - from % PAGE_BYTES;
+            count = (int) Math.min(end - at, page + PAGE_BYTES - from);
+            try {
+                file.read(from, into, at, count);
+            } catch (IOException _) {
+                Arrays.fill(into, at, at + count, (byte) 0);
+                unreadablePages.add(page);
+            }
+        }
     }
 }

@@ -8,8 +8,8 @@ import io.muster.protocol.ByteWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
@@ -71,6 +71,20 @@ final class MarkFile implements Closeable {
         return mark;
     }
 
+    /** No bytes unless this machine has a mark for the folder, and lets it be read. */
+    static byte[] peek(Path folder) {
+        try {
+            Path path = pathFor(folder);
+            boolean usable = path != null
+                    && !OPEN.contains(path)
+                    && Files.isRegularFile(path, NOFOLLOW_LINKS)
+                    && Files.size(path) <= MAX_BYTES;
+            return usable ? Files.readAllBytes(path) : new byte[0];
+        } catch (IOException _) {
+            return new byte[0];
+        }
+    }
+
     static void remove(Path folder) throws IOException {
         Path path = pathFor(folder);
         if (path != null) {
@@ -83,8 +97,10 @@ final class MarkFile implements Closeable {
         try {
             String name = Files.readString(folder.resolve(NAME_FILE), ISO_8859_1);
             return pathOf(UUID.fromString(name.strip()));
-        } catch (NoSuchFileException | IllegalArgumentException _) {
-            return null;
+        } catch (AccessDeniedException e) {
+            throw e;
+        } catch (IOException | IllegalArgumentException _) {
+            return null; // It is missing or damaged.
         }
     }
 

@@ -39,6 +39,11 @@ public final class ReadOnlyDisk extends UnwritableDisk implements Closeable {
         return openToRead(folder.resolve(name));
     }
 
+    @Override
+    public byte[] readMark() {
+        return MarkFile.peek(folder);
+    }
+
     static Handle openToRead(Path file) throws IOException {
         return new ReadOnlyHandle(new RandomAccessFile(file.toFile(), "r"));
     }

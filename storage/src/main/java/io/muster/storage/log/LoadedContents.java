@@ -90,4 +90,18 @@ final class LoadedContents implements Store.Contents {
                 ? SnapshotCondition.WHOLE
                 : SnapshotCondition.DAMAGED;
     }
+
+    @Override
+    public void setSnapshotAside(int group) {
+        String name = FileNames.snapshot(
+                group, snapshots.getOrDefault(group, FilePosition.NOWHERE).salt());
+        try {
+            if (files.contains(name)) {
+                disk.rename(name, FileNames.setAside(name));
+                disk.syncDirectory();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot set " + name + " aside: " + e.getMessage(), e);
+        }
+    }
 }

@@ -84,10 +84,14 @@ final class LogRecovery {
             persistLastFrame(newest);
             segments.sealLater(new FrameWriter(newest, state.end()));
         }
-        deleteAll(this::isUnneeded);
         if (behindMark) {
             LOG.warn("The data folder is an old copy: this machine has since synced more to it, or to a copy of it");
             state.logIndex().markDamaged();
+        }
+        if (state.logIndex().damaged()) {
+            setUnneededAside(); // The start that found the damage may have been cut short.
+        } else {
+            deleteAll(this::isUnneeded);
         }
         startSegment(segments);
     }
@@ -108,18 +112,34 @@ final class LogRecovery {
         scan.nodeRecords().forEach(records::putIfAbsent);
         IdentityCopy.read(disk, files).forEach(records::putIfAbsent);
         state.logIndex().markDamaged();
-        deleteAll(FileNames::isSetAside);
+
         // The evidence goes only once the new segment says durably that there was damage.
         startSegment(segments);
+        setUnneededAside();
+    }
+
+    private void setUnneededAside() throws IOException {
         for (String name : files) {
             if (isUnneeded(name)) {
                 disk.rename(name, FileNames.setAside(name));
             }
         }
+        disk.syncDirectory();
+    }
+
+    /** Past those that were set aside too, so that no later damage puts another file in their place. */
+    private long nextSegment() {
+        return files.stream()
+                        .map(name -> FileNames.isSetAside(name) ? FileNames.beforeSetAside(name) : name)
+                        .filter(FileNames::isSegment)
+                        .mapToLong(FileNames::segmentNumber)
+                        .max()
+                        .orElse(0)
+                + 1;
     }
 
     private void startSegment(Segments segments) throws IOException {
-        long next = scan.newestSegment() + 1;
+        long next = nextSegment();
         long timesCopied =
                 state.origin().timesCopiedOn(disk, files, state.logIndex().segment());
         segments.inherit(state.neededSegments(), state.end(), timesCopied);

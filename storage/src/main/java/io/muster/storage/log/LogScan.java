@@ -34,6 +34,7 @@ final class LogScan {
 
     private long newestSegment;
     private long lastFrameOffset;
+    private boolean endsInBrokenFrame;
     private @Nullable String damage;
 
     LogScan(Disk disk, List<String> files, @Nullable Mark mark) throws IOException {
@@ -136,7 +137,17 @@ final class LogScan {
         boolean shortOfMark = mark != null
                 && mark.synced().reaches(frames.end())
                 && !mark.synced().equals(frames.end());
-        return (shortOfMark && frames.stoppedAtBrokenFrame()) || frames.hasLaterFrame();
+        endsInBrokenFrame = frames.stoppedAtBrokenFrame();
+        if ((shortOfMark && endsInBrokenFrame) || frames.hasLaterFrame()) {
+            return true;
+        }
+        return frames.stoppedAtUnreadableBytes()
+                && (mark == null || !mark.synced().equals(frames.end()));
+    }
+
+    /** Whether the log's last frame is not whole. Only a mark can tell if a crash tore it or it has rotted since. */
+    boolean endsInBrokenFrame() {
+        return endsInBrokenFrame;
     }
 
     /** Every unbroken stretch of the log, whole or not. */

@@ -3,6 +3,7 @@ package io.muster.storage.log;
 import io.muster.storage.disk.Disk;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
+import io.muster.storage.disk.Mark;
 import io.muster.storage.disk.UnwritableDisk;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,11 +24,13 @@ public final class SalvageReader {
     private final Disk disk;
     private final List<String> files;
     private final LogScan scan;
+    private final @Nullable Mark mark;
 
     public SalvageReader(Disk disk) throws IOException {
         this.disk = disk;
         files = disk.list();
-        scan = new LogScan(disk, files, null);
+        mark = Mark.decode(disk.readMark());
+        scan = new LogScan(disk, files, mark);
     }
 
     /** Whether the folder has files, though no node has ever kept a log in it. */
@@ -42,8 +45,17 @@ public final class SalvageReader {
 
     /** What is wrong with the log, if anything is. */
     public @Nullable String damage() {
-        boolean notActedOn = scan.latestWholeState().logIndex().damaged();
-        return scan.damage() == null && notActedOn ? "its node found it damaged or out of date" : scan.damage();
+        Replay state = scan.latestWholeState();
+        if (scan.damage() != null) {
+            return scan.damage();
+        } else if (state.logIndex().damaged()) {
+            return "its node found it damaged or out of date";
+        } else if (mark != null && state.isBehind(mark)) {
+            return "its log ends short of what this machine has synced to it, or to a copy of it";
+        }
+        return scan.endsInBrokenFrame() && (mark == null || !state.covers(mark))
+                ? "the last write in its log is broken, and may have been acknowledged"
+                : null;
     }
 
     /** The latest readable record of each negative key. */

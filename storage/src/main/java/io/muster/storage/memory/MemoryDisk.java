@@ -134,6 +134,11 @@ public final class MemoryDisk implements Disk {
         file.flipBit(bit);
     }
 
+    /** Reads of this byte fail from now on, as those of a bad sector do. */
+    public void makeUnreadable(String name, long position) {
+        requireNonNull(files.get(name)).unreadableAt = position;
+    }
+
     /** Flips one bit of one file, if there is any. It may be a bit that the store no longer needs. */
     public void flipRandomBit() {
         var targets = files.values().stream().filter(file -> file.size() > 0).toList();
@@ -272,6 +277,9 @@ public final class MemoryDisk implements Disk {
             requireOpen();
             if (position + length > file.size()) {
                 throw new EOFException();
+            }
+            if (position <= file.unreadableAt && file.unreadableAt < position + length) {
+                throw new IOException("Input/output error");
             }
             file.read((int) position, into, offset, length);
         }

@@ -10,6 +10,7 @@ final class MemoryFile {
     private record Range(int from, int to) {}
 
     final long createdAt;
+    long unreadableAt = -1;
 
     private final List<Range> unsynced = new ArrayList<>();
     private byte[] cached;

@@ -10,8 +10,10 @@ import io.muster.storage.Model;
 import io.muster.storage.Store.Contents;
 import io.muster.storage.Store.SnapshotCondition;
 import io.muster.storage.Workload;
+import io.muster.storage.log.SalvageReader;
 import io.muster.storage.memory.MemoryDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import net.jqwik.api.ForAll;
@@ -137,6 +139,91 @@ class DamageTest {
         assertThat(contents.damaged()).isFalse();
         assertThat(contents.readSnapshot(0, _ -> {})).isEqualTo(SnapshotCondition.WHOLE);
         assertThat(contents.readSnapshot(1, _ -> {})).isEqualTo(SnapshotCondition.DAMAGED);
+    }
+
+    private static Machine withEntriesOfSeveralPages() {
+        var machine = new Machine(1, 1 << 20);
+        machine.start();
+        machine.commit(0, 1, "one");
+        machine.commit(0, 2, "x".repeat(10_000));
+        machine.commit(0, 3, "y".repeat(10_000) + "end");
+        return machine;
+    }
+
+    @Test
+    void aSectorThatCannotBeReadIsDamageEvenInTheLastFrameAndWithoutAMark() throws IOException {
+        Machine machine = withEntriesOfSeveralPages();
+        machine.disk.makeUnreadable(FIRST, machine.find(FIRST, "end"));
+        machine.disk.clearMark();
+        assertThat(new SalvageReader(machine.disk).damage()).contains(FIRST);
+
+        Contents contents = machine.restartProcess();
+        assertThat(contents.damaged()).isTrue();
+        assertThat(entries(contents, 0)).hasSize(2);
+        machine.commit(0, 3, "again");
+        assertThat(entries(machine.restartProcess(), 0)).hasSize(3);
+    }
+
+    @Test
+    void aSectorThatCannotBeReadBeyondTheMarkDoesNoHarm() {
+        Machine machine = withEntriesOfSeveralPages();
+        machine.disk.makeUnreadable(FIRST, 100_000);
+        Contents contents = machine.restartProcess();
+        assertThat(contents.damaged()).isFalse();
+        assertThat(entries(contents, 0)).hasSize(3);
+    }
+
+    @Test
+    void aSnapshotThatCannotBeReadIsDamaged() {
+        Machine machine = withThreeEntries();
+        machine.snapshot(0, 2, "z".repeat(10_000));
+        machine.disk.makeUnreadable(machine.files("snapshot-0").getFirst(), 5000);
+        assertThat(machine.restartProcess().readSnapshot(0, _ -> {})).isEqualTo(SnapshotCondition.DAMAGED);
+    }
+
+    @Test
+    void salvageTrustsNoLogThatHasLostItsEnd() throws IOException {
+        Machine machine = withThreeEntries();
+        assertThat(new SalvageReader(machine.disk).damage()).isNull();
+        MemoryDisk.Copy copy = machine.disk.copy();
+        byte[] log = copy.files().get(FIRST);
+        int inLastFrame = machine.find(FIRST, "three");
+        int beforeLastFrame = machine.find(FIRST, "two") + 3;
+
+        copy.files().put(FIRST, Arrays.copyOf(log, beforeLastFrame));
+        machine.disk.restore(copy);
+        assertThat(new SalvageReader(machine.disk).damage()).contains("ends short");
+
+        Arrays.fill(log, inLastFrame, log.length, (byte) 0);
+        copy.files().put(FIRST, log);
+        machine.disk.restore(copy);
+        assertThat(new SalvageReader(machine.disk).damage()).contains("is damaged");
+        machine.disk.clearMark();
+        assertThat(new SalvageReader(machine.disk).damage()).contains("may have been acknowledged");
+    }
+
+    @Test
+    void noLaterDamageOrCrashLosesWhatWasSetAside() throws IOException {
+        for (int steps = 0; steps < 30; steps++) {
+            Machine machine = withThreeEntries();
+            machine.roll();
+            machine.commit(0, 4, "four");
+            machine.disk.delete(FIRST);
+            machine.disk.crashProcess();
+            machine.disk.haltAfter(steps);
+            try {
+                machine.start();
+            } catch (UncheckedIOException e) {
+                assertThat(e).hasMessageContaining("halted");
+            }
+            machine.reboot();
+            for (int damages = 0; damages < 3; damages++) {
+                machine.roll();
+                machine.disk.delete(machine.files("log-").getLast());
+                assertThat(machine.restartProcess().damaged()).isTrue();
+            }
+            assertThat(machine.find("damaged-" + FileNames.segment(2), "four")).isPositive();
+        }
     }
 
     @Property(tries = 1500, seed = "1", shrinking = ShrinkingMode.OFF)

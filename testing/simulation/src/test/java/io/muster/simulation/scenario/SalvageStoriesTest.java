@@ -65,6 +65,22 @@ class SalvageStoriesTest extends Story {
     }
 
     @Test
+    void aDamagedSnapshotIsKept() {
+        add(300);
+        world.runFor(10 * SECOND);
+        c.crash();
+        MemoryDisk disk = c.drive().disk();
+        String snapshot = disk.list().stream()
+                .filter(name -> name.startsWith("snapshot-0-"))
+                .findFirst()
+                .orElseThrow();
+        disk.flipBit(snapshot, 400);
+        c.start();
+        untilHealthy();
+        assertThat(disk.list()).contains("damaged-" + snapshot);
+    }
+
+    @Test
     void aWipedNodeIsNoWitness() {
         c.crash();
         add(5);
