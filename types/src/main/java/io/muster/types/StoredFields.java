@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ final class StoredFields {
         this.addedIn = addedIn;
         lastAddedIn = addedIn.values().stream().max(Long::compare).orElse(0L);
         for (Class<?> level = type; level != Object.class; level = level.getSuperclass()) {
+            if (level.getClassLoader() == null && !Modifier.isAbstract(level.getModifiers())) {
+                throw new IllegalArgumentException(type.getName() + " extends " + level.getName()
+                        + ", whose contents cannot be stored: keep them in a field");
+            }
             Arrays.stream(level.getDeclaredFields())
                     .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
                     .forEach(this::add);
@@ -119,7 +125,11 @@ final class StoredFields {
 
         private void set(StoredField stored, @Nullable Object value) throws IllegalAccessException {
             try {
-                stored.field.set(object, stored.conversion.fromValue(value, stored.field.getName()));
+                Object restored = stored.conversion.fromValue(value, stored.field.getName());
+                // Release 0.3.0 did not say that a field declared as a Collection held a set.
+                boolean wasSet =
+                        value instanceof List && restored instanceof List && stored.field.get(object) instanceof Set;
+                stored.field.set(object, wasSet ? new LinkedHashSet<>((List<?>) restored) : restored);
             } catch (IllegalArgumentException e) {
                 throw new Refusal(
                         Status.FAILED, "the stored object does not fit this version's field " + e.getMessage());
@@ -146,14 +156,17 @@ final class StoredFields {
             Object value = field.get(object);
             Order order = Order.of(value);
             Order initial = initialOrders.get(field);
-            if (order == null || initial == null) {
+            if (value == null || initial == null) {
                 return value;
-            } else if (order.equals(initial)) {
+            } else if (initial.equals(order)) {
                 return value instanceof Map<?, ?> map
                         ? new LinkedHashMap<>(map)
                         : new ArrayList<>((Collection<?>) value);
-            } else if (initial.comparator() != null) {
-                throw new IllegalArgumentException("it must keep the comparator of its initial value");
+            }
+            boolean unsortedOfItsKind =
+                    value instanceof Map || (value instanceof Set && initial.kind() == Order.Kind.SET);
+            if (order == null ? !unsortedOfItsKind : initial.comparator() != null) {
+                throw new IllegalArgumentException("it must keep the order of its initial value");
             }
             return value;
         }

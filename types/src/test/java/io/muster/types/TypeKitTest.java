@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.muster.client.DidNotHappenException;
 import io.muster.ext.deployed.Program;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Values;
 import io.muster.types.Jars.Probe;
 import java.io.IOException;
@@ -95,6 +96,7 @@ class TypeKitTest {
             Code(int n) {}                                                   | constructor without parameters
             static final long BROKEN = Long.parseLong("x");                  | does not load
             static class Second extends Code {}                              | one class must implement
+            List<Long> few = new ArrayList<>() { public boolean add(Long x) { return false; } }; | cannot be stored
             """)
     void aJarThatBreaksARuleIsRefused(String member, String message) throws IOException {
         byte[] jar = Jars.probe(scratch, ADDS + member);
@@ -270,6 +272,43 @@ class TypeKitTest {
                 .proxy();
         LongStream.of(3, 9, 1, 5).forEach(probe::poke);
         assertThat(probe.poke(4)).isEqualTo(first);
+    }
+
+    @Test
+    void aCollectionKeepsItsKindWhateverItsDeclaredType() throws IOException {
+        Probe probe = TypeKit.of(Probe.class, jar("""
+            Collection<Long> seen = new HashSet<>() {{ add(9L); }};
+            Collection<Long> replaced = new HashSet<>();
+            Map<String, Collection<Long>> inner = new HashMap<>();
+            public long poke(long n) {
+                replaced = count++ == 0 ? new ArrayList<>() : replaced;
+                Collection<Long> nested = inner.computeIfAbsent("a", k -> new HashSet<>());
+                return (seen.add(n) ? 100 : 0) + (nested.add(n) ? 10 : 0) + (replaced.add(n) ? 1 : 0);
+            }
+            """)).proxy();
+        assertThat(LongStream.of(5, 5, 5).map(probe::poke)).containsExactly(111L, 1L, 1L);
+    }
+
+    @Test
+    void aSetThatAnEarlierReleaseStoredAsAListIsASetAgain() throws IOException {
+        ByteWriter old = new ByteWriter().bool(true).text("seen");
+        Values.write(old, List.of(5, 5));
+        TypeJar jar = new TypeJar(Jars.probe(
+                scratch, "Collection<Long> seen = new HashSet<>(); public long poke(long n) { return seen.size(); }"));
+        ByteWriter arguments = new ByteWriter();
+        Values.write(arguments, 0);
+        assertThat(jar.run("probe", old.bool(false).toArray(), "poke", new ByteReader(arguments.toArray()))
+                        .result())
+                .isEqualTo(Values.result(1L));
+    }
+
+    @Test
+    void aTypeThatKeepsItsStateInAJdkSuperclassIsRefused() throws IOException {
+        byte[] jar = Jars.of(scratch, """
+            @SharedType("probe") interface Face { boolean claim(String job); }
+            class Code extends HashSet<String> implements Face { public boolean claim(String job) { return add(job); } }
+            """);
+        assertThatThrownBy(() -> new TypeJar(jar)).hasMessageContaining("extends java.util.HashSet");
     }
 
     @Test

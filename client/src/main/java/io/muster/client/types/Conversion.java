@@ -8,6 +8,7 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Member;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -44,6 +45,10 @@ public final class Conversion {
             float[].class,
             SparseLongs.class,
             SparseDoubles.class);
+
+    // The kinds of stored collection that have no Order.
+    private static final String DISTINCT = "DISTINCT";
+    private static final String LISTED = "LISTED";
 
     private final Class<?> declared;
     private final Function<Object, Object> encode;
@@ -103,11 +108,11 @@ public final class Conversion {
             Type[] parameters = generic.getActualTypeArguments();
             if (parameters.length == 1) {
                 Conversion collection = ofCollection(raw, of(parameters[0], place.inside("")));
-                return place.isStored() ? collection.keepingOrder(false) : collection;
+                return place.isStored() ? collection.keepingKind() : collection;
             }
             if (raw.isAssignableFrom(TreeMap.class)) {
                 Conversion map = ofMap(raw, parameters[0], of(parameters[1], place.inside("")));
-                return place.isStored() ? map.keepingOrder(true) : map;
+                return place.isStored() ? map.keepingOrder() : map;
             }
         } else if (type instanceof Class<?> plain) {
             return plain.isRecord() ? ofRecord(plain, place) : ofSimple(plain);
@@ -160,33 +165,59 @@ public final class Conversion {
                 value -> elements(value).map(element::fromValue).collect(Collectors.toCollection(empty)));
     }
 
-    /** A sorted collection is stored in a map under its order's name, and a reversed map in a list after that name. */
-    private Conversion keepingOrder(boolean isMap) {
-        Function<Object, Object> marking = container -> {
-            Order order = Order.of(container);
-            Object plain = encode.apply(container);
-            if (order == null || (isMap && order.comparator() == null)) {
-                return plain;
+    /** A collection whose declared type does not tell its kind is stored in a map, under that kind's name. */
+    private Conversion keepingKind() {
+        Function<Object, Object> marking = items -> {
+            Order order = Order.of(requireStandard(items));
+            if (order == null
+                    && !(declared.isAssignableFrom(ArrayList.class)
+                            && declared.isAssignableFrom(LinkedHashSet.class))) {
+                return encode.apply(items);
             }
-            return isMap ? List.of(order.name(), plain) : Map.of(order.name(), plain);
+            return Map.of(order != null ? order.name() : items instanceof Set ? DISTINCT : LISTED, encode.apply(items));
         };
         return new Conversion(declared, marking, value -> {
-            if (isMap && value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name) {
-                return inOrder(name, pair.get(1));
-            } else if (!isMap && value instanceof Map<?, ?> marked && marked.size() == 1) {
-                Map.Entry<?, ?> only = marked.entrySet().iterator().next();
-                return inOrder((String) only.getKey(), only.getValue());
+            if (!(value instanceof Map<?, ?> marked) || marked.size() != 1) {
+                return decode.apply(value);
             }
-            return decode.apply(value);
+            String kind = (String) marked.keySet().iterator().next();
+            Collection<?> plain =
+                    (Collection<?>) decode.apply(marked.values().iterator().next());
+            Object items = kind.equals(LISTED)
+                    ? plain
+                    : kind.equals(DISTINCT)
+                            ? new LinkedHashSet<>(plain)
+                            : Order.named(kind).fill(plain);
+            return declared.isInstance(items) ? items : plain; // A later version may declare another kind.
         });
     }
 
-    /** A later version may declare a type, such as a list, that has no such order. */
-    private Object inOrder(String name, Object value) {
-        Order order = Order.named(name);
-        Object plain = decode.apply(value);
-        Object sorted = order.fill(plain);
-        return declared.isInstance(sorted) ? sorted : plain;
+    /** A map in another order than the natural one is stored in a list, after that order's name. */
+    private Conversion keepingOrder() {
+        Function<Object, Object> marking = map -> {
+            Order order = Order.of(requireStandard(map));
+            return order == null || order.comparator() == null
+                    ? encode.apply(map)
+                    : List.of(order.name(), encode.apply(map));
+        };
+        return new Conversion(
+                declared,
+                marking,
+                value -> value instanceof List<?> pair && pair.size() == 2 && pair.get(0) instanceof String name
+                        ? Order.named(name).fill(decode.apply(pair.get(1)))
+                        : decode.apply(value));
+    }
+
+    /** A container comes back as one of the JDK's, without whatever its own class added. */
+    private static Object requireStandard(Object container) {
+        for (Class<?> own = container.getClass(); own.getClassLoader() != null; own = own.getSuperclass()) {
+            if (Stream.<Member>concat(Arrays.stream(own.getDeclaredMethods()), Arrays.stream(own.getDeclaredFields()))
+                    .anyMatch(member -> !member.isSynthetic())) {
+                throw new IllegalArgumentException(
+                        own.getName() + " cannot be stored: use one of the JDK's collections");
+            }
+        }
+        return container;
     }
 
     /** The command line and Python send a list of numbers as a vector. */
