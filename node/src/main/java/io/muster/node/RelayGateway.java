@@ -64,6 +64,11 @@ record RelayGateway(
     }
 
     @Override
+    public boolean shareReplicas(int slot, int otherSlot) {
+        return map.get().shareReplicas(slot, otherSlot);
+    }
+
+    @Override
     public byte[] routes() {
         return ShortcutOffers.routes(map.get());
     }

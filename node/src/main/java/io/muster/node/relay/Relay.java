@@ -104,6 +104,10 @@ public final class Relay {
         return home.clusterTime();
     }
 
+    public boolean shareReplicas(int slot, int otherSlot) {
+        return home.shareReplicas(slot, otherSlot);
+    }
+
     /** Whether the thread would do better to poll for its next input than to sleep. */
     public boolean hasLoneCaller() {
         return loneCaller.isCalling(home.nowMillis());

@@ -32,6 +32,11 @@ public interface RelayNode {
     /** Addresses that clients may use. */
     List<String> addresses();
 
+    /** Whether the same nodes hold both slots, as far as this one knows. */
+    default boolean shareReplicas(int slot, int otherSlot) {
+        return true;
+    }
+
     /** The body of a {@link Frames#ROUTES}. */
     byte[] routes();
 

@@ -205,6 +205,14 @@ public final class ClusterMap {
         return groups.get(at < 0 ? -at - 2 : at);
     }
 
+    /** Whether the groups that own two slots are on the same nodes, so that failures of nodes stop both or neither. */
+    public boolean shareReplicas(int slot, int otherSlot) {
+        GroupPlacement one = groupOwning(slot);
+        GroupPlacement other = groupOwning(otherSlot);
+        return one.id() == other.id()
+                || (!one.moving() && !other.moving() && GroupPlacement.sameNodes(one.target(), other.target()));
+    }
+
     /** Every group's id in rising order, the directory's last. */
     public int[] groupIds() {
         return groups.stream().mapToInt(GroupPlacement::id).toArray();

@@ -32,7 +32,12 @@ final class ReadWaves {
 
     /** The reads at the head of the queue, or none if waves would not help. */
     List<RedisScript.Step> choose(Iterable<RedisRequest> queue) {
-        return size.choose(queue, step -> step.command().onlyReads()).stream()
+        return size
+                .choose(
+                        queue,
+                        request ->
+                                Objects.requireNonNull(request.step).command().onlyReads())
+                .stream()
                 .map(request -> Objects.requireNonNull(request.step))
                 .toList();
     }

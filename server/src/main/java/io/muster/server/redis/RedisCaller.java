@@ -110,6 +110,10 @@ final class RedisCaller implements Connection {
                 host.relay().clusterTime());
     }
 
+    boolean shareReplicas(int slot, int otherSlot) {
+        return host.relay().shareReplicas(slot, otherSlot);
+    }
+
     void call(RedisScript script, String method, BiConsumer<Status, ByteReader> answer) {
         call(
                 out -> {

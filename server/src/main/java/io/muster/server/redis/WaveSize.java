@@ -1,6 +1,5 @@
 package io.muster.server.redis;
 
-import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Wave;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,16 +28,13 @@ final class WaveSize {
     }
 
     /** The commands at the head of the queue that a wave takes, or none if it would not help. */
-    List<RedisRequest> choose(Iterable<RedisRequest> queue, Predicate<RedisScript.Step> takes) {
+    List<RedisRequest> choose(Iterable<RedisRequest> queue, Predicate<RedisRequest> takes) {
         List<RedisRequest> chosen = new ArrayList<>();
         int slots = 0;
         int weight = 0;
         for (RedisRequest request : queue) {
             weight += request.weight;
-            if (request.step == null
-                    || !takes.test(request.step)
-                    || chosen.size() == wanted
-                    || weight > Wave.MOST_BYTES) {
+            if (request.step == null || !takes.test(request) || chosen.size() == wanted || weight > Wave.MOST_BYTES) {
                 break;
             }
             slots += !chosen.isEmpty() && chosen.getLast().slot == request.slot ? 0 : 1;

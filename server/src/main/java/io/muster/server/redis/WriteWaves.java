@@ -53,12 +53,18 @@ final class WriteWaves {
         }
     }
 
-    /** The commands at the head of the queue, or none if a wave would not help. */
+    /**
+     * The commands at the head of the queue, or none if a wave would not help. Only the first key's group can end a wave,
+     * so it locks no key that could otherwise be served while that group cannot.
+     */
     List<RedisRequest> choose(Iterable<RedisRequest> queue) {
         if (!counted || pipelining.get() > MOST_PIPELINING) {
             return List.of();
         }
-        List<RedisRequest> chosen = size.choose(queue, Wave::takes);
+        List<RedisRequest> chosen = size.choose(
+                queue,
+                request -> Wave.takes(stepOf(request))
+                        && first.shareReplicas(queue.iterator().next().slot, request.slot));
         return chosen.stream().allMatch(request -> stepOf(request).command().onlyReads()) ? List.of() : chosen;
     }
 

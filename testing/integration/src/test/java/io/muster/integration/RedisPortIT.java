@@ -8,6 +8,7 @@ import io.muster.cli.common.ClusterView;
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
 import io.muster.client.Muster;
+import io.muster.placement.map.ReplicaReport;
 import io.muster.server.net.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -242,6 +244,44 @@ class RedisPortIT {
             cluster.startAll();
             cluster.awaitHealthy();
         }
+    }
+
+    /** Such a key would stay locked for as long as the first key's group had no majority. To lock one takes a second call. */
+    @Test
+    void aPipelineLocksNoKeyThatIsOnOtherNodesThanItsFirst() throws Exception {
+        LocalCluster four = LocalCluster.create(scratch.resolve("four"), 4);
+        try {
+            four.awaitHealthy();
+            ClusterView view = four.view();
+            List<String> keys = new ArrayList<>(List.of("k"));
+            for (int key = 0; keys.size() < KEYS; key++) {
+                if (!view.locate(keys.getLast())
+                        .replicas()
+                        .containsAll(view.locate("k" + key).replicas())) {
+                    keys.add("k" + key);
+                }
+            }
+            String round = keys.stream().map(key -> "INCR " + key + "\r\n").collect(Collectors.joining());
+            int commands = 10 * KEYS;
+            Address address = Address.parse(view.map().member(0).resp());
+            try (Socket socket = new Socket(address.host(), address.port())) {
+                socket.getOutputStream().write(round.repeat(10).getBytes(UTF_8));
+                BufferedReader replies = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                for (int reply = 0; reply < commands; reply++) {
+                    assertThat(replies.readLine()).isEqualTo(":" + (1 + reply / KEYS));
+                }
+            }
+            assertThat(callsIn(four.view()) - callsIn(view)).isLessThan(commands * 3L / 2);
+        } finally {
+            four.delete();
+        }
+    }
+
+    private static long callsIn(ClusterView view) {
+        return view.statuses().values().stream()
+                .flatMap(status -> status.replicas().stream())
+                .mapToLong(ReplicaReport::calls)
+                .sum();
     }
 
     private static String increments(String prefix, int times) {
