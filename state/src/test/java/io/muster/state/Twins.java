@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.CallView;
+import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
+import io.muster.state.records.Envelope;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
@@ -31,6 +33,11 @@ public final class Twins {
         long[] tag = {0};
         append(replica -> tag[0] = replica.send(call));
         return steady.answer(tag[0]);
+    }
+
+    /** Only a primary runs a read, which must leave no trace. */
+    public void readAtOne(CallView read) {
+        steady.state.read(new Envelope(read, 0, 0), Replies.NONE);
     }
 
     public void append(Consumer<Replica> entry) {

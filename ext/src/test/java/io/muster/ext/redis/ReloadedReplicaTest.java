@@ -211,17 +211,28 @@ class ReloadedReplicaTest {
     }
 
     private Object send(String type, String method, Object... arguments) {
+        twins.readAtOne(Caller.reader()
+                .call(
+                        type,
+                        NAME,
+                        pick(List.of("get", "all", "status", "peek")),
+                        random.nextBoolean() ? new Object[0] : new Object[] {key()}));
         beginEntry();
         return twins.call(caller().call(type, NAME, method, arguments));
     }
 
     private Object sendOperation(ByteWriter operation) {
         beginEntry();
-        CallView header = caller().call("any", NAME, "any");
+        twins.readAtOne(callOf(Caller.reader(), operation));
+        return twins.call(callOf(caller(), operation));
+    }
+
+    private static CallView callOf(Caller caller, ByteWriter operation) {
+        CallView header = caller.call("any", NAME, "any");
         ByteWriter out = new ByteWriter()
                 .raw(header.bytes(), 0, header.operationOffset())
                 .raw(operation.toArray());
-        return twins.call(new CallView().wrap(out.array(), 0, out.size()));
+        return new CallView().wrap(out.array(), 0, out.size());
     }
 
     private void beginEntry() {

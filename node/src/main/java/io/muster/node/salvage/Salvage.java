@@ -91,6 +91,12 @@ public final class Salvage {
                 end = Objects.requireNonNull(bounds.higher(end));
             }
             GroupState state = best == null ? states.empty(start, end) : best.load(start, end);
+            if (state.view().isRestoring()) {
+                remarks.add(
+                        "Group " + start + " is left out, as its restore had not finished. Restore that backup again.");
+                state = states.empty(start, end);
+                best = null;
+            }
             if (start == Slots.DIRECTORY) {
                 renamed = NamespaceRegistry.reconcile(state, reconciliation);
             } else {

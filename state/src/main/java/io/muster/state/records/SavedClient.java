@@ -63,8 +63,8 @@ final class SavedClient implements SavedItem {
     }
 
     private void writeRecord(ByteWriter out, ResultWriter writer) {
-        record.preferLong(); // Releases have recorded the same answer in either form, and replicas must not differ by
-        // that.
+        // Releases have recorded the same answer in either form, and replicas must not differ by that.
+        record.preferLong();
         int from = out.size();
         out.u8(SnapshotFormat.RECORD).varint(record.sequence).i64(record.fingerprint);
         out.varint(record.slot).u8(record.form | record.mark);

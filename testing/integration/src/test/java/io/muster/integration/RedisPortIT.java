@@ -271,7 +271,7 @@ class RedisPortIT {
                     assertThat(replies.readLine()).isEqualTo(":" + (1 + reply / KEYS));
                 }
             }
-            assertThat(callsIn(four.view()) - callsIn(view)).isLessThan(commands * 3L / 2);
+            assertThat(callsIn(four.view()) - callsIn(view)).isLessThan(commands + KEYS / 2);
         } finally {
             four.delete();
         }

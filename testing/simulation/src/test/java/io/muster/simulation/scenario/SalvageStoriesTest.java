@@ -210,4 +210,13 @@ class SalvageStoriesTest extends Story {
         folder.files().keySet().removeIf(lost);
         return folder;
     }
+
+    @Test
+    void aGroupWhoseRestoreHadNotFinishedIsNotPassedOffAsWhole() {
+        cluster.operator().changeEveryGroup("restore-begin", List.of(1, "backup"), () -> {});
+        within(MINUTE, cluster.operator()::isIdle);
+        Salvaged salvaged = salvage(folderOf(a), folderOf(b), folderOf(c));
+        assertThat(salvaged.verdictOn(ADD.name())).isEqualTo(Verdict.NO_COPY);
+        assertThat(salvaged.findings.remarks()).anyMatch(remark -> remark.contains("its restore had not finished"));
+    }
 }
