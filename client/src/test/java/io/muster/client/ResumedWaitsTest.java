@@ -5,7 +5,9 @@ import static io.muster.client.ScriptedCluster.threeNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -55,5 +57,32 @@ class ResumedWaitsTest {
         cluster.run(1000);
         assertUnknown(repeat, Status.NO_ANSWER);
         ScriptedCluster.assertDidNotHappen(other, Status.NOT_SENT);
+    }
+
+    @Test
+    void aDeployedWaitThatChangedNothingIsNeverAnsweredFromBeforeItBegan() {
+        var first = muster.awaitAsync("gate", "model", "awaitModel");
+        Received old = cluster.next();
+        first.cancel(false);
+        var second = muster.awaitAsync("gate", "model", "awaitModel");
+        byte[] watched =
+                new ByteWriter().raw(Values.result("old")).u8(Values.TRUE).toArray();
+        old.connection().deliver(NodeFrames.reply(old.call(), 0, watched));
+
+        cluster.next().answer("new");
+        assertThat(second).isCompletedWithValue("new");
+    }
+
+    @Test
+    void closingEndsADeployedWaitAndHandsOverWhatItTook() {
+        var take = muster.awaitAsync("jobs", "line", "take");
+        cluster.next();
+        take.cancel(false);
+        muster.close();
+
+        Received last = cluster.next();
+        assertThat(last.call().view().waitLimitMillis()).isZero();
+        last.answer("job");
+        assertThat(((OutcomeUnknownException) cluster.reported.get(0)).items()).containsExactly("job");
     }
 }

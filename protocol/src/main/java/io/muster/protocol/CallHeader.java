@@ -34,6 +34,9 @@ public final class CallHeader {
     /** This copy takes the call back, unless it has ended: it never runs, and a parked one stops waiting. */
     public static final int WITHDRAW = 16;
 
+    /** From a relay whose client has gone: if the call is waiting, it lapses now. This copy never runs. */
+    public static final int LAPSE = WITHDRAW | LOGGED;
+
     /**
      * The identity ends with four bytes. In a generated one they tell apart the calls of clones that share its id. In a named
      * one they number the client's attempts, so that a withdrawal binds the late copies of its own and no rerun's.

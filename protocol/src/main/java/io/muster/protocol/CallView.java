@@ -196,6 +196,10 @@ public final class CallView {
         return (flags & CallHeader.WITHDRAW) != 0;
     }
 
+    public boolean asksToLapse() {
+        return kind == CallHeader.GENERATED && (flags & CallHeader.LAPSE) == CallHeader.LAPSE;
+    }
+
     /** Whether the call skips the log. */
     public boolean isRead() {
         return kind == CallHeader.UNRECORDED && (flags & CallHeader.LOGGED) == 0;

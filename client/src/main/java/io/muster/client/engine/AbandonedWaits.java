@@ -83,29 +83,19 @@ final class AbandonedWaits {
         });
     }
 
-    /** Forgets the waits that have results, and returns the calls that give back what they took. */
-    List<Call> giveBack() {
-        List<Call> undoing = new ArrayList<>();
+    /** Forgets the waits that have results, and returns those that took something. */
+    List<Call> takeServed() {
+        List<Call> served = new ArrayList<>();
         for (List<Call> waits : byOperation.values()) {
             for (Call wait : waits) {
-                Result result = wait.result;
-                if (result != null
-                        && result.status() == Status.OK
-                        && wait.payload.current().takes()) {
-                    undoing.add(Call.ofClient(Call.Identity.GENERATED, Request.Kind.CHANGE, undoing(wait, result)));
+                if (wait.result != null && wait.result.status() == Status.OK && wait.takes()) {
+                    served.add(wait);
                 }
             }
             waits.removeIf(wait -> wait.result != null);
         }
         byOperation.values().removeIf(List::isEmpty);
-        return undoing;
-    }
-
-    private static EncodedOperation undoing(Call wait, Result result) {
-        String object = wait.payload.current().object;
-        return wait.effect() == MethodEffect.TAKE
-                ? Operations.of("queue", object, "put", result.value())
-                : Operations.of("semaphore", object, "release", result.value());
+        return served;
     }
 
     /** A caller that has deleted an object means its next wait for the new one. */
@@ -129,6 +119,7 @@ final class AbandonedWaits {
         Result result = call.result;
         return result == null
                 || !(call.effect().isRepeatable()
+                        || call.tookNothing(result)
                         || result.status() == Status.WAIT_LIMIT
                         || result.status() == Status.DELETED);
     }

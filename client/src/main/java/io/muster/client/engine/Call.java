@@ -8,6 +8,7 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Position;
+import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -214,7 +215,30 @@ final class Call {
 
     /** Whether it may be waiting, or come to wait, for something that it would take from other clients. */
     boolean mayTake() {
-        return mayHaveHappened() && payload.remaining().stream().anyMatch(EncodedOperation::takes);
+        return mayHaveHappened() && takes();
+    }
+
+    /** A named client's poll or deployed wait is left alone, as its rerun gets the result. */
+    boolean takes() {
+        return identity == Identity.GENERATED
+                ? payload.current().takes() || effect() == MethodEffect.POLL || isDeployedWait()
+                : payload.remaining().stream().anyMatch(EncodedOperation::takes);
+    }
+
+    boolean isDeployedWait() {
+        return kind.waits() && MethodEffect.isDeployed(payload.current().type);
+    }
+
+    /** Whether the answer says that the call left its object as it was, so that it may as well be made afresh. */
+    boolean tookNothing(Result answer) {
+        boolean isOk = answer.status() == Status.OK;
+        boolean wasRefused = answer.status().outcome() == Status.Outcome.DID_NOT_HAPPEN
+                && answer.status() != Status.DELETED
+                && !answer.mayBeRelays();
+        if (effect() == MethodEffect.POLL) {
+            return isOk ? answer.value() == null : wasRefused;
+        }
+        return isDeployedWait() && (isOk ? answer.note() != null : wasRefused);
     }
 
     boolean mayHaveHappened() {
@@ -279,6 +303,9 @@ final class Call {
     }
 
     private long limitMillis(long now) {
+        if (withdrawing && identity == Identity.GENERATED && isDeployedWait()) {
+            return 0; // Only its limit can end such a wait.
+        }
         return waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
     }
 }

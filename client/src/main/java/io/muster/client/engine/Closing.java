@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -108,12 +109,27 @@ final class Closing {
     /** Returns what came for callers that had given up. */
     void giveBack() {
         if (hasBegun()) {
-            for (Call call : abandoned.giveBack()) {
-                mayLoseSomething = true;
-                givingBack.add(call);
-                calls.add(call);
-            }
+            abandoned.takeServed().forEach(this::giveBack);
         }
+    }
+
+    private void giveBack(Call wait) {
+        String object = wait.payload.current().object;
+        Object taken = Objects.requireNonNull(wait.result).value();
+        if (wait.isDeployedWait()) {
+            leftovers.add(wait.payload.describe() + " changed its object after its caller gave up");
+            if (taken != null) {
+                items.add(taken);
+            }
+            return;
+        }
+        EncodedOperation undoing = wait.effect() == MethodEffect.ACQUIRE
+                ? Operations.of("semaphore", object, "release", taken)
+                : Operations.of("queue", object, "put", taken);
+        Call call = Call.ofClient(Call.Identity.GENERATED, Request.Kind.CHANGE, undoing);
+        mayLoseSomething = true;
+        givingBack.add(call);
+        calls.add(call);
     }
 
     void answered(Call call, Result result) {
@@ -131,7 +147,7 @@ final class Closing {
             namedCallAnswered(call, result);
         } else if (status == Status.OK && !lost.isEmpty() && call.effect() == MethodEffect.DELETE) {
             lost.remove(call.payload.current().object);
-        } else if (leavesDoubt(call, result) && call.payload.current().takes() && !questions.containsKey(call)) {
+        } else if (leavesDoubt(call, result) && call.takes() && !questions.containsKey(call)) {
             lost.put(
                     call.payload.current().object,
                     call.payload.describe() + " may have taken something that no caller got (" + result.message()

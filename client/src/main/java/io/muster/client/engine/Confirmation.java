@@ -63,7 +63,7 @@ final class Confirmation {
         if (effect == MethodEffect.ACQUIRE) {
             return Boolean.TRUE.equals(answer.value()) ? old : null;
         }
-        if (Objects.equals(answer.incarnation(), old.incarnation())
+        if (Objects.equals(answer.note(), old.note())
                 && answer.value() instanceof Map<?, ?> status
                 && status.get("round") instanceof Long round
                 && round > (Long) Objects.requireNonNull(old.value())) {

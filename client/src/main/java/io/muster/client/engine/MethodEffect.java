@@ -1,5 +1,6 @@
 package io.muster.client.engine;
 
+import io.muster.protocol.Operation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,7 @@ enum MethodEffect {
     /** Counts once however often it is made, and is never withdrawn. */
     NAMED_ARRIVAL,
     TAKE,
+    POLL,
     ACQUIRE,
     RENEW,
     RELEASE,
@@ -49,7 +51,7 @@ enum MethodEffect {
                             "finish",
                             NAMED_ARRIVAL),
             "value", Map.of("get", READ, "await", WATCH),
-            "queue", Map.of("size", READ, "peek", READ, "take", TAKE),
+            "queue", Map.of("size", READ, "peek", READ, "take", TAKE, "poll", POLL),
             "semaphore", Map.of("available", READ, "acquire", ACQUIRE, "renew", RENEW, "release", RELEASE),
             "checkpoint", Map.of("get", READ));
 
@@ -59,6 +61,10 @@ enum MethodEffect {
         }
         MethodEffect effect = BY_TYPE_AND_METHOD.getOrDefault(type, Map.of()).getOrDefault(method, CHANGE);
         return effect == ARRIVAL && arguments.length > 1 && arguments[1] != null ? NAMED_ARRIVAL : effect;
+    }
+
+    static boolean isDeployed(String type) {
+        return !BY_TYPE_AND_METHOD.containsKey(type) && type.charAt(0) != Operation.SYSTEM_PREFIX;
     }
 
     /** Whether it acts on a lease, which must be possible wherever the client stands in its program. */

@@ -237,6 +237,11 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         return failure;
     }
 
+    /** Whether, under a generated id, it takes over an equal one that was given up. */
+    boolean isResumable() {
+        return kind.waits() || (kind == Kind.CHANGE && payload.current().effect == MethodEffect.POLL);
+    }
+
     /** The requests whose operations it sends. */
     List<Request<?>> parts() {
         return List.of(this);

@@ -52,7 +52,7 @@ final class RequestTracker {
 
     /** What a request to a client that has ended is told. It may be the repeat of a call that did happen. */
     MusterException refusalOf(Request<?> request, Result why) {
-        return leftInDoubt && request.kind != Kind.READY && (program.isNamed() || request.kind.waits())
+        return leftInDoubt && request.kind != Kind.READY && (program.isNamed() || request.isResumable())
                 ? new OutcomeUnknownException(
                         why.status(), why.message() + ", and an earlier copy of this call may have got through")
                 : new DidNotHappenException(why.status(), why.message());
@@ -73,6 +73,8 @@ final class RequestTracker {
             confirmed(call.confirmation, result);
         } else if (result.status() == Status.CONFLICT && call.identity == Identity.GENERATED && !call.restarted) {
             restart(call); // A clone of this process has used the number.
+        } else if (call.resumed && call.request != null && call.tookNothing(result)) {
+            restart(call); // The answer may be from before this request.
         } else if (result.status() == Status.WAIT_LIMIT && call.request != null && waitsOn(call, call.request, now)) {
             waitAgain(call, call.request, result);
         } else if (call.request != null && Confirmation.isNeeded(call, result)) {
@@ -93,7 +95,7 @@ final class RequestTracker {
         }
         request.detachFrom(call);
         call.payload.giveBack();
-        boolean resumable = call.identity == Identity.GENERATED && call.kind.waits();
+        boolean resumable = call.identity == Identity.GENERATED && request.isResumable();
         leftInDoubt |= resumable || call.isNamed();
         closing.gaveUp(call);
         Confirmation confirmation = call.confirmation;
@@ -362,7 +364,7 @@ final class RequestTracker {
         Duration limit = request.options.waitLimit();
         request.waitLimitAt = limit == null ? NEVER : now + Time.nanos(limit);
         Identity identity = identityOf(request);
-        Call resumed = identity == Identity.GENERATED && request.kind.waits() ? resume(request) : null;
+        Call resumed = identity == Identity.GENERATED && request.isResumable() ? resume(request) : null;
         Call call = resumed == null ? start(request, identity) : resumed;
         join(request, call);
         request.deadline = deadlineOf(request, now);

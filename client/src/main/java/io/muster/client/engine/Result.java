@@ -10,12 +10,12 @@ import io.muster.protocol.Values;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** A node's answer: a value, or a failure's message. A barrier may add its incarnation to the value. */
+/** A node's answer: a value, or a failure's message. A barrier may add a note of its incarnation to the value, and a deployed wait one that it changed nothing. */
 record Result(
         Status status,
         @Nullable Object value,
         String message,
-        @Nullable Object incarnation,
+        @Nullable Object note,
         int valueBytes) {
     Result(Status status, @Nullable Object value, String message) {
         this(status, value, message, null, 0);

@@ -25,6 +25,7 @@ final class Shortcut implements Channel.Keeper {
     private int[] offer = {};
 
     private long usedAt;
+    private long owedSince = Time.NEVER;
     private long closedUntil = Long.MIN_VALUE;
     private int setbacks;
 
@@ -55,7 +56,13 @@ final class Shortcut implements Channel.Keeper {
             return null;
         }
         usedAt = now;
+        owedSince = Math.min(owedSince, now);
         return channel;
+    }
+
+    /** The first call since it was last heard. The clock runs on if its caller gives up, or short deadlines would hide a dead node. */
+    long owedSince() {
+        return owedSince;
     }
 
     void closeIfUnusedSince(long time, long now) {
@@ -74,6 +81,7 @@ final class Shortcut implements Channel.Keeper {
         closedUntil = now + random.nextLong(pause / 2, pause);
         channel.close();
         channel = null;
+        owedSince = Time.NEVER;
         offer = new int[0];
     }
 
@@ -115,5 +123,6 @@ final class Shortcut implements Channel.Keeper {
     @Override
     public void heard(Channel from, long now) {
         from.reputation.heard(now);
+        owedSince = Time.NEVER;
     }
 }

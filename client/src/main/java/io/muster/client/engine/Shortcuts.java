@@ -112,6 +112,13 @@ final class Shortcuts {
             return;
         }
         answerDue = NEVER;
+        for (Shortcut shortcut : byAddress.values()) {
+            if (shortcut.owedSince() <= now - PATIENCE) {
+                shortcut.close(now);
+            } else if (shortcut.owedSince() != NEVER) {
+                answerDue = Math.min(answerDue, shortcut.owedSince() + PATIENCE);
+            }
+        }
         for (Call call : calls.all()) {
             if (call.shortcut != null && now >= call.timedFrom + PATIENCE) {
                 to(call.shortcut.address).close(now);

@@ -68,6 +68,9 @@ public record OutcomeCheck(String type, byte[] before, List<Call> calls, byte[] 
 
     /** Not an exception's message, which the JVM leaves out once code is compiled. */
     private static boolean agree(byte @Nullable [] own, byte[] logged) {
-        return own != null && (logged[0] == Status.OK.code() ? Arrays.equals(own, logged) : own[0] == logged[0]);
+        if (own == null || logged[0] != Status.OK.code()) {
+            return own != null && own[0] == logged[0];
+        }
+        return Arrays.equals(logged.length > own.length ? OutcomeMaker.markedAsWatch(own) : own, logged);
     }
 }

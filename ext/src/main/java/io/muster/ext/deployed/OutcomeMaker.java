@@ -4,6 +4,7 @@ import io.muster.objects.core.ObjectType.Effect;
 import io.muster.objects.values.Footprint;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.Status;
+import io.muster.protocol.Values;
 import io.muster.state.core.QuotaSteps;
 import io.muster.state.core.Room;
 import java.util.ArrayList;
@@ -156,7 +157,8 @@ public final class OutcomeMaker {
             }
             charge = cost;
         }
-        line.result = result;
+        boolean onlyWatched = run.state() == state && code.effectOf(method) == Effect.UPDATES;
+        line.result = onlyWatched && result[0] == Status.OK.code() ? markedAsWatch(result) : result;
         line.sawState = state;
         if (run.state() != state) {
             state = run.state();
@@ -165,6 +167,13 @@ public final class OutcomeMaker {
             waiting.clear();
         }
         end(line, run.repeatable());
+    }
+
+    /** A second value tells the client that a wait changed nothing, so that it never hands the result to a later one. */
+    static byte[] markedAsWatch(byte[] result) {
+        byte[] marked = Arrays.copyOf(result, result.length + 1);
+        marked[result.length] = Values.TRUE;
+        return marked;
     }
 
     private void end(Line line, boolean checkable) {

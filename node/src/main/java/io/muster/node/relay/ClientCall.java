@@ -25,6 +25,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** For a call that is withdrawn unless its client is heard from, the same for all such calls of that client. Or 0. */
     int leaseHolder;
 
+    /** When its group is to be told that its connection has ended. */
+    long lapseAt = Long.MAX_VALUE;
+
     /** Whether an earlier copy from its client, or another run of that client, may have made the call. */
     private boolean mayBeRepeat;
 
@@ -181,6 +184,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     void release() {
         forgetSending();
         session = null;
+        lapseAt = Long.MAX_VALUE;
         heldFor = null;
         partIndex = -1;
         if (borrowed || bytes.length > REUSED_BYTES) {

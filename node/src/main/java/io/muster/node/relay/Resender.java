@@ -1,5 +1,6 @@
 package io.muster.node.relay;
 
+import io.muster.protocol.CallHeader;
 import io.muster.state.apply.WaitLeases;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -16,6 +17,9 @@ final class Resender {
 
     /** After this long without an answer, the call's route is checked. */
     static final long SLOW_MILLIS = 100;
+
+    /** A client that has only changed connections has sent its waits again by then. */
+    private static final long RECONNECT_MILLIS = 200;
 
     private static final int REFETCH_BYTES = 4 << 20;
 
@@ -44,7 +48,7 @@ final class Resender {
         pending = relay.pending;
         handedBack = relay.handedBack;
         sender = relay.sender;
-        waiting = new WaitingCalls(pending, relay.shares, handedBack, this::resendIfDue);
+        waiting = new WaitingCalls(pending, relay.shares, handedBack, this::resendIfDue, this::letGo);
     }
 
     void onParked(PendingCall call) {
@@ -110,7 +114,7 @@ final class Resender {
         IntSet slowGroups = new IntOpenHashSet();
         pending.forEachUnderWay(call -> {
             if (pending.isAbandoned(call)) {
-                pending.remove(call);
+                letGo(call);
                 return;
             }
             if (call.slot >= 0 && (call.deferred || now - call.receivedAt >= SLOW_MILLIS)) {
@@ -128,6 +132,25 @@ final class Resender {
         if (!slowGroups.isEmpty()) {
             home.checkRoutes(slowGroups.toIntArray());
         }
+    }
+
+    /** A wait whose connection has ended would take an item that nobody gets, so its group is soon told. */
+    private void letGo(PendingCall found) {
+        if (found instanceof ClientCall call
+                && call.leaseHolder != 0
+                && call.isSmall()
+                && !call.isMember()
+                && call.slot >= 0
+                && !call.session().isTrusted()) {
+            long now = home.nowMillis();
+            call.lapseAt = Math.min(call.lapseAt, now + RECONNECT_MILLIS);
+            if (now < call.lapseAt) {
+                return;
+            }
+            call.bytes[call.offset] |= (byte) CallHeader.LAPSE;
+            sender.send(call, true);
+        }
+        pending.remove(found);
     }
 
     private boolean resendIfDue(PendingCall call) {

@@ -4,6 +4,7 @@ import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -23,12 +24,19 @@ final class WaitingCalls {
     private final Credits credits;
     private final HandedBack handedBack;
     private final Predicate<PendingCall> resendIfDue;
+    private final Consumer<PendingCall> letGo;
     private IntSet groupsOfLastSweep = new IntOpenHashSet();
     private IntSet groupsOfThisSweep = new IntOpenHashSet();
     private int nextPlace;
     private long nextSliceAt;
 
-    WaitingCalls(PendingCalls pending, RelayShares shares, HandedBack handedBack, Predicate<PendingCall> resendIfDue) {
+    WaitingCalls(
+            PendingCalls pending,
+            RelayShares shares,
+            HandedBack handedBack,
+            Predicate<PendingCall> resendIfDue,
+            Consumer<PendingCall> letGo) {
+        this.letGo = letGo;
         this.pending = pending;
         this.shares = shares;
         credits = shares.of(Share.WAITING);
@@ -110,7 +118,7 @@ final class WaitingCalls {
             }
             nextPlace = PendingCalls.placeOf(call.tag) + 1;
             if (pending.isAbandoned(call)) {
-                pending.remove(call);
+                letGo.accept(call);
             } else if (mustMakeWay(call)) {
                 handBack(call);
             } else if (call.slot >= 0) {

@@ -204,6 +204,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a wait lapsed only by time, also if its connection had been seen to end. */
+    public boolean lapsesWaitsOnRequest() {
+        return isSince(4);
+    }
+
     /** Before, only the limit of a wait's first copy counted. */
     public boolean heedsLimitsOfCopies() {
         return isSince(4);

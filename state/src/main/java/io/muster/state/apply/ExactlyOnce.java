@@ -53,6 +53,15 @@ final class ExactlyOnce {
         NamespaceState space = namespaces.change(call.namespace());
         Clients clients = space.clients;
         Client client = clients.find(envelope);
+        if (call.asksToLapse() && host.rules().lapsesWaitsOnRequest()) {
+            Waiter gone = WaitLeases.holderOf(call) == 0 ? null : known.waiterOf(client, envelope);
+            if (gone != null) {
+                withdrawals.lapseWith(space, gone, replies);
+            } else {
+                envelope.answer(Withdrawals.LAPSED, replies);
+            }
+            return;
+        }
         // An arrival may count for good, so its withdrawal only joins the wait.
         Waiter unwanted = call.isWithdrawal() && !Arrivals.include(call) ? known.waiterOf(client, envelope) : null;
         if (unwanted != null) {
@@ -107,6 +116,14 @@ final class ExactlyOnce {
     boolean answerRetry(Envelope envelope, Replies replies) {
         NamespaceState space = namespaces.find(envelope.call().namespace());
         Client client = space == null ? null : space.clients.find(envelope);
+        if (envelope.call().asksToLapse()) { // A client that has only moved keeps its place.
+            Waiter waiter = known.waiterOf(client, envelope);
+            boolean hasMoved = waiter != null && !waiter.isAwaitedAt(envelope.origin(), envelope.tag());
+            if (hasMoved) {
+                envelope.answer(Withdrawals.LAPSED, replies);
+            }
+            return hasMoved;
+        }
         return overdueWaiter(client, envelope) == null && known.answerIfSure(client, envelope, replies);
     }
 

@@ -153,7 +153,9 @@ public final class StateMachine implements GroupState {
     @Override
     public boolean answerRetry(Envelope envelope, Replies replies) {
         CallView call = envelope.call();
-        if (call.kind() == CallHeader.UNRECORDED || RangeMethods.handles(call) || call.isWithdrawal()) {
+        if (call.kind() == CallHeader.UNRECORDED
+                || RangeMethods.handles(call)
+                || (call.isWithdrawal() && !call.asksToLapse())) {
             return false;
         }
         return !admits(envelope, replies) || once.answerRetry(envelope, replies);

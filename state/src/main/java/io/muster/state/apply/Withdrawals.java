@@ -38,7 +38,7 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     /** Another run's numbers begin at random, so they seldom fall so close. If they do, it asks again with the next. */
     private static final int ATTEMPTS_BOUND = 256;
 
-    private static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
+    static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
 
     /** What a withdrawal leaves in its call's record. An attempt's lower 28 bits follow the status, as ASCII. */
     static byte[] resultOf(CallView withdrawal) {
@@ -92,6 +92,15 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result("bad arguments for '" + LAPSE + "': " + e.getMessage());
         }
+    }
+
+    /** Lapses this wait, and the others that its client has in the object. */
+    void lapseWith(NamespaceState space, Waiter gone, Replies replies) {
+        long[] numbers = gone.waits.waiters().stream()
+                .filter(waiter -> waiter.client == gone.client)
+                .mapToLong(waiter -> waiter.number)
+                .toArray();
+        lapse(space.generation, gone.waits.key, gone.waits.object.name, numbers, new AskingAgain(replies));
     }
 
     /** The last goes first, or its turn for a semaphore's permits could come as those before it leave. */

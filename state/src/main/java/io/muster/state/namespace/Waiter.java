@@ -53,6 +53,11 @@ public final class Waiter extends Alarm {
         newest = count < MAX_ADDRESSES ? added : added.withoutOldest(replies);
     }
 
+    /** Whether the latest copy came from there. */
+    public boolean isAwaitedAt(int origin, long tag) {
+        return newest != null && newest.origin == origin && newest.tag == tag;
+    }
+
     public void answer(byte[] result, Replies replies) {
         for (Address address = newest; address != null; address = address.older) {
             replies.send(address.origin, address.tag, result);

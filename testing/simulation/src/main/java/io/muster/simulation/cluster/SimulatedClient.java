@@ -92,7 +92,7 @@ public final class SimulatedClient {
     }
 
     /**
-     * Calls through a view of this client. Under a generated id, an arrival or a take that misses its deadline is resumed.
+     * Calls through a view of this client. Under a generated id, an arrival, take or poll that misses its deadline is resumed.
      *
      * @param identity for a named client, what all its runs call this step of their program
      */
@@ -200,13 +200,14 @@ public final class SimulatedClient {
     private CompletableFuture<@Nullable Object> submit(ModelRequest request, Muster view, boolean named) {
         Object[] arguments =
                 request.arguments().stream().map(ModelResult::encodable).toArray();
-        if (!request.isWait()) {
+        if (!request.isWait() && !request.method().equals("poll")) {
             return request.isRead() && !named
                     ? view.readAsync(request.type(), request.name(), request.method(), arguments)
                     : view.callAsync(request.type(), request.name(), request.method(), arguments);
         }
-        return limit(view, request)
-                .awaitAsync(request.type(), request.name(), request.method(), arguments)
+        return (request.isWait()
+                        ? limit(view, request).awaitAsync(request.type(), request.name(), request.method(), arguments)
+                        : view.callAsync(request.type(), request.name(), request.method(), arguments))
                 .exceptionallyCompose(failure -> {
                     if (named || request.isRepeatableWait() || !missedDeadline(failure)) {
                         return CompletableFuture.failedFuture(failure);

@@ -81,9 +81,11 @@ class GivenUpWaitsTest {
         private void act(boolean deletes) {
             switch (random.nextInt(deletes ? 10 : 8)) {
                 case 0, 1 -> {
-                    var unused = impatient(view -> view.queue("jobs").takeAsync())
+                    var unused = impatient(view -> random.nextInt(3) == 0
+                                    ? view.queue("jobs").pollAsync()
+                                    : view.queue("jobs").takeAsync())
                             .thenAccept(item -> {
-                                if (!item.equals(GAVE_UP)) {
+                                if (item != null && !item.equals(GAVE_UP)) {
                                     found.add(item);
                                 }
                             });

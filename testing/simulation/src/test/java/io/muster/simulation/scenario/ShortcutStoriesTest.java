@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Muster;
 import io.muster.node.env.Lane;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.ClientSocket;
@@ -12,6 +13,7 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.kernel.Dice;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -104,6 +106,19 @@ class ShortcutStoriesTest extends Story {
 
         assertThat(worstWait / MILLISECOND).isBetween(200L, 250L);
         assertEachAddCountedOnce();
+    }
+
+    @Test
+    void aSilentShortcutIsLeftThoughEveryCallOnItMeetsItsDeadlineFirst() {
+        ClientSocket shortcut = takeTheShortcut();
+        adding = false;
+        world.runFor(2 * PAUSE);
+        shortcut.stallCalls(10 * SECOND);
+        Muster impatient = client.muster().withDeadline(Duration.ofMillis(150));
+        resultOf(client.call(GET, impatient, null));
+        world.runFor(100 * MILLISECOND);
+
+        assertThat(resultOf(client.call(GET, impatient, null)).isOk()).isTrue();
     }
 
     @Test

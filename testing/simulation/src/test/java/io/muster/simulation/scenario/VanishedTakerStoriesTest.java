@@ -23,6 +23,13 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     @Test
+    void aTakeLapsesWithinHalfASecondOfTheEndOfItsConnection() {
+        taker(b).kill();
+        world.runFor(500 * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
     void aClientThatDiesWithItsHomeAndThePrimarySwallowsNothing() {
         SimulatedClient client = taker(a);
         client.process().pause();
