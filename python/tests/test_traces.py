@@ -12,7 +12,8 @@ from muster._client import BaseClient
 from muster._wire import frames, values
 from muster._wire.primitives import MalformedError, Reader, varint
 
-TRACES = [part.strip().splitlines() for part in (ROOT / "docs/protocol-traces.txt").read_text().split("\ntrace ")[1:]]
+FILES = [ROOT / "docs/protocol-traces.txt", ROOT / "python/tests/more-traces.txt"]
+TRACES = [part.strip().splitlines() for file in FILES for part in file.read_text().split("\ntrace ")[1:]]
 WELCOME = json.loads((ROOT / "docs/protocol-vectors.json").read_text(encoding="utf-8"))["welcome"]
 NO_TIME = 1 << 62
 
@@ -78,14 +79,22 @@ def describe(call):
         while True:
             words.append(spell(values.read(call, None)))
     except MalformedError:
+        if words[3] == "reacquire":
+            words[5] = "ATTEMPT"
         return " ".join(words), stamp
 
 
 def spell(value):
+    if isinstance(value, list):
+        return f"[{' '.join(map(spell, value))}]"
+    if isinstance(value, bytes) and len(value) == 32:
+        return "DIGEST"
     return value.decode() if isinstance(value, bytes) else str(value).lower()
 
 
 def value_of(word):
+    if "," in word:
+        return list(map(value_of, word.split(",")))
     key, _, number = word.partition("=")
     if number:
         return {"round": int(number)} if key == "round" else [int(number), b"state"]

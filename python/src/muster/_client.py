@@ -8,6 +8,7 @@ from contextlib import AbstractAsyncContextManager, AbstractContextManager
 
 from . import _run_token
 from ._chain import AsyncChainBlock, BlockingChainBlock, Chain
+from ._engine.carried import parts_of
 from ._engine.engine import Engine
 from ._engine.request import Options, Request
 from ._engine.settings import Nodes, Settings, host_and_port, numpy_finder
@@ -147,7 +148,7 @@ class BaseClient(Objects[Form]):
         The program must carry on from just after the `checkpoint` call that saved it, or after None from its beginning.
         """
         request: Request[bytes | None] = Request("resume", self._options)
-        return request.then(lambda saved: saved and saved[1])
+        return request.then(lambda saved: saved and parts_of(saved[1])[0])
 
     def step(self, key: str) -> Self:
         """A view of this named client for one call, which is known by `key` and not by its place in the program."""

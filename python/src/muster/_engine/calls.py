@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Mapping
 
 from .._errors import Status
 from .._typing import Any, Literal
@@ -12,7 +12,7 @@ from .._wire import frames
 from .._wire.primitives import varint
 from .effect import takes
 from .progress import ChainProgress
-from .request import WAITS, Identity, Request
+from .request import WAITS, Identity, Part, Request
 from .timing import NEVER
 
 #: A "held" call is not sent until another has been answered.
@@ -70,21 +70,29 @@ class Call:
     stamp = 0
     #: For a named call, the number of its attempt.
     nonce = b""
-    #: In program order: where the call, or each of its chain that was still to be made, stands.
-    positions: tuple[bytes, ...] = ()
+    #: In program order, by place in a chain: the calls that were still to be made, and once numbered, where they stand.
+    parts: Mapping[int, Part] = {}
+    positions: Mapping[int, bytes] = {}
     #: Whether a later request than the one that began it has taken it over.
     resumed = False
     restarted = False
-    #: Whether an earlier copy from this client may have taken the lease that it was asked to confirm.
+    #: Of a named call: whether it has been asked to confirm a lease, which may be held.
     has_unconfirmed_lease = False
     #: Whether its result leaves open what it took.
     result_is_unknown = False
     #: Whether a caller has been told that, so that it is kept only for closing to report.
     is_spent = False
-    #: Whether this client has deleted its object since its caller gave up.
-    outlived_delete = False
-    #: In a delete: the given-up waits on its object that had their results when it began.
-    answered_before: Sequence[Call] = ()
+    was_given_up = False
+    #: This client's delete of its object, if that came after its caller had given up.
+    deleted_by: Call | None = None
+    #: Whether its copies now end its wait, as its limit would. An earlier copy's later limit is overruled at `ends_at`.
+    is_ending = False
+    ends_at = NEVER
+    #: Of an anonymous arrival: whose it is, if that is known, and how many of this client's had been released before.
+    party: object = None
+    releases_before = 0
+    #: The `Survey` for which it asks one group.
+    survey: Any = None
     #: The call that gives back what it took.
     undo: Call | None = None
     #: Whether its copies now take it back.
@@ -93,8 +101,6 @@ class Call:
     in_doubt = False
     #: Whether it last ended for want of room.
     found_no_room = False
-    #: In program order: the number of the next change when it was made.
-    first_change = 0
     #: The call that asks whether this one's result still holds; and in that call, this one and the result.
     question: Call | None = None
     confirms: tuple[Call, frames.Result] | None = None
@@ -124,24 +130,27 @@ class Call:
 
     def may_take(self) -> bool:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
-        return self.may_have_happened() and any(map(takes, self._remaining()))
+        return self.may_have_happened() and (self._is_unnamed_poll() or any(map(takes, self._remaining())))
 
     def has_taken(self) -> bool:
         if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
             return True
-        served = self.result is not None and self.result.status in (Status.OK, Status.CONFIRM)
-        return self.has_unconfirmed_lease or (served and takes(self.current().operation))
+        if self.result is None or self.result.status not in (Status.OK, Status.CONFIRM):
+            return self.has_unconfirmed_lease
+        return self.result.value is not None if self._is_unnamed_poll() else takes(self.current().operation)
 
     def may_hold(self) -> bool:
         """Whether it has, may have or may get something that other clients then lack."""
         return self.has_taken() or ((self.result is None or self.result_is_unknown) and self.may_take())
 
     def can_be_resumed(self) -> bool:
+        if self._is_unnamed_poll():
+            return self.result is None or self.has_taken()
         return self.identity == "generated" and self.kind in WAITS and self.asked_for is None and not self.is_spent
 
     def place(self) -> object:
         """Equal for all copies of one named call and for their questions, and None for any other call."""
-        return (self.positions or self.step or self.sequence) if self.is_named() else self.asked_for
+        return (tuple(self.positions.values()) or self.step or self.sequence) if self.is_named() else self.asked_for
 
     def needs_attempt(self) -> bool:
         """Whether it is a named call that may be withdrawn, and so must say which attempt its copies belong to."""
@@ -155,6 +164,9 @@ class Call:
 
     def is_named(self) -> bool:
         return self.identity in ("program order", "explicit")
+
+    def is_anonymous_arrival(self) -> bool:
+        return self.effect == "arrival" and self.identity == "generated"
 
     def is_repeatable(self) -> bool:
         """Whether making it twice is the same as making it once."""
@@ -189,6 +201,9 @@ class Call:
         ]
         return frames.chain(self.request_id, calls)
 
+    def _is_unnamed_poll(self) -> bool:
+        return self.effect == "poll" and self.identity == "generated"
+
     def _remaining(self) -> list[bytes]:
         if self.progress is None:
             return [self.operation]
@@ -196,7 +211,9 @@ class Call:
 
     def _header(self, place: int, namespace: int, client_name: bytes, now: float) -> bytes:
         limit = frames.NO_WAIT_LIMIT
-        if self.wait_limit_at != NEVER and self.identity != "none":
+        if self.is_ending:
+            limit = 0
+        elif self.wait_limit_at != NEVER and self.identity != "none":
             limit = math.ceil(max(0.0, self.wait_limit_at - now) * 1000)
         if self.id is not None:
             flags = frames.GENERATED
@@ -204,7 +221,7 @@ class Call:
         elif self.identity == "none":
             flags, identity = frames.UNRECORDED, b""
         elif self.positions:
-            flags, identity = frames.POSITIONAL, client_name + self.positions[place - len(self.links)]
+            flags, identity = frames.POSITIONAL, client_name + self.positions[place]
         elif self.step is not None:
             flags, identity = frames.STEP, client_name + self.step
         else:
@@ -265,18 +282,21 @@ class Calls:
         self.hold(call)
         old_id, call.id = call.id, None
         call.result = None
-        call.retry = call.resumed = call.withdrawing = call.outlived_delete = False
+        call.retry = call.resumed = call.withdrawing = call.is_ending = False
+        call.ends_at = NEVER
         self.remove(call)
         if old_id is not None:
             old_id.release(call.sequence)
         self.add(call)
 
     def withdraw(self, call: Call) -> None:
-        """From now on its copies take it back. A new request id keeps the replies to earlier copies out of it."""
-        self.hold(call)
-        del self.by_request_id[call.request_id]
+        """From now on its copies take it back."""
         call.withdrawing = True
-        self.add(call)
+        self._send_anew(call)
+
+    def end_wait(self, call: Call) -> None:
+        call.is_ending, call.ends_at = True, NEVER
+        self._send_anew(call)
 
     def sent(self, call: Call) -> None:
         self._dequeue(call)
@@ -321,7 +341,11 @@ class Calls:
         """Queues the calls whose pause is over, and returns the requests whose deadline has passed."""
         overdue = []
         self.due = NEVER
-        for call in self.by_request_id.values():
+        for call in list(self.by_request_id.values()):
+            if now >= call.ends_at and call.stage != "held" and not call.withdrawing:
+                self.end_wait(call)
+            elif now < call.ends_at:
+                self.due_by(call.ends_at)
             if call.stage == "backing off":
                 self.send_again_at(call, call.resend_at, now)
             request = call.request
@@ -334,6 +358,12 @@ class Calls:
                 else:
                     self.due_by(deadline)
         return overdue
+
+    def _send_anew(self, call: Call) -> None:
+        """A new request id keeps the replies to earlier copies out of it."""
+        self.hold(call)
+        del self.by_request_id[call.request_id]
+        self.add(call)
 
     def _enqueue(self, call: Call) -> None:
         call.stage = "queued"

@@ -6,12 +6,12 @@ from .._errors import MusterError, OutcomeUnknownError, Status
 from .._wire import frames
 from .calls import Call, Calls
 from .ledger import Ledger
+from .outcomes import NAMESPACE_IS_GONE
 from .request import Options, Request
 from .timing import NEVER
 
 #: Enough for a failover. What a named client's call has taken is kept for its rerun.
 _WITHDRAWAL_LIMIT = 2.0
-_NOTHING_TO_GIVE_BACK_TO = (Status.DROPPED, Status.NO_NAMESPACE)
 
 
 class Closing:
@@ -35,6 +35,9 @@ class Closing:
 
     def withdraw_all(self) -> None:
         """Ends every call but those that could yet take something, which are withdrawn."""
+        for call in self._ledger.calls():
+            if call.is_named() and call.result_is_unknown and not call.withdrawing:  # It may still be waiting.
+                call.result = None
         unanswered = (call for call in self._ledger.calls() if call.result is None and not call.has_unconfirmed_lease)
         # The last goes first, or its turn for a semaphore's permits could come as those before it leave.
         for call in sorted({*self._calls.by_request_id.values(), *unanswered}, key=lambda call: -call.request_id):
@@ -87,7 +90,7 @@ class Closing:
 
 
 def _is_refused(status: Status) -> bool:
-    return status is not Status.OK and status not in _NOTHING_TO_GIVE_BACK_TO
+    return status is not Status.OK and status not in NAMESPACE_IS_GONE
 
 
 def _undoing(call: Call) -> Call:

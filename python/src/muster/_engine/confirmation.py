@@ -9,21 +9,16 @@ from .._wire.frames import Result
 from .._wire.primitives import Reader
 from .calls import Call
 from .effect import ON_LEASE
+from .outcomes import NAMESPACE_IS_GONE
 from .request import Options, Request
 
 #: Renewing for this long asks whether a lease that has no time to live is still held.
 _LONGEST_TTL_MILLIS = 1 << 40
 
-#: The answers that say whether a lease is held.
-_TELLING = (
-    Status.OK,
-    Status.WAIT_LIMIT,
-    Status.DELETED,
-    Status.FAILED,
-    Status.WRONG_TYPE,
-    Status.NO_NAMESPACE,
-    Status.DROPPED,
-)
+#: The answers to a `renew` that say whether a lease is held.
+_TELLING = (Status.OK, Status.DELETED, Status.FAILED, Status.WRONG_TYPE, *NAMESPACE_IS_GONE)
+#: The answers to a `reacquire` that say that it is not.
+NOT_HELD = (Status.WAIT_LIMIT, Status.DELETED, *NAMESPACE_IS_GONE)
 
 
 def is_needed(call: Call, result: Result) -> bool:
@@ -32,10 +27,10 @@ def is_needed(call: Call, result: Result) -> bool:
         return call.identity == "program order" and call.current().effect in ON_LEASE
     if result.status or not call.resumed:
         return result.status is Status.CONFIRM
-    return call.effect == "acquire" or (call.effect == "arrival" and (call.retry or call.outlived_delete))
+    return call.effect == "acquire" or (call.effect == "arrival" and call.retry)
 
 
-def question(call: Call, old: Result) -> Call:
+def question(call: Call, old: Result, name: str | None) -> Call:
     link = call.current()
     target, arguments = frames.split(link.operation)
     request: Request[Any] = Request("change", Options(), link.operation)
@@ -44,7 +39,10 @@ def question(call: Call, old: Result) -> Call:
         return Call("none", request)
     if link.effect == "acquire" and old.status is Status.CONFIRM:
         request.kind = "wait"
-        request.operation = frames.operation(target, "reacquire", (int(old.value),)) + arguments
+        attempt = int.from_bytes(call.nonce, "little")
+        request.operation = frames.operation(target, "reacquire", (name, attempt, int(old.value))) + arguments
+    elif link.effect == "release":
+        request.operation = signed(link.operation, name)
     elif link.effect == "acquire":
         reader = Reader(arguments + values.encode([None]))
         ttl = [values.read(reader, None) for _ in range(2)][1]
@@ -54,13 +52,16 @@ def question(call: Call, old: Result) -> Call:
     return asked
 
 
+def signed(release: bytes, name: str | None) -> bytes:
+    """Under a generated id, a named client's release would otherwise say that its lease had been handed over."""
+    return release if name is None else release + values.encode([name])
+
+
 def verdict(call: Call, old: Result, answer: Result) -> Result | None:
     """What the call comes to, or None if it must be made afresh."""
     effect = call.current().effect
-    if answer.status and call.links:  # Another run may have made the calls that follow.
-        return Result(Status.NO_ANSWER, f"a lease could not be confirmed: {answer.value}")
     if answer.status:
-        call.in_doubt = effect != "acquire" or old.status is not Status.CONFIRM
+        call.in_doubt = True
         return answer
     if old.status is Status.CONFIRM:
         return Result(Status.OK, old.value == "true") if effect == "release" else answer
@@ -70,12 +71,17 @@ def verdict(call: Call, old: Result, answer: Result) -> Result | None:
         return old if answer.value else None
     if answer.incarnation == old.incarnation and answer.value["round"] > old.value:
         return old
-    if call.outlived_delete:
-        return None
     call.in_doubt = True
     return Result(Status.DELETED, "the wait that was given up was released, and its barrier has been deleted since")
 
 
-def leaves_lease_in_doubt(call: Call, result: Result) -> bool:
-    """Whether the question failed in a way that says nothing of the lease, which may well be held."""
-    return call.effect == "acquire" and not call.links and result.status not in _TELLING
+def leaves_call_open(call: Call, answer: Result) -> Result | None:
+    """What its caller is told, if the question failed and the call is to be made again.
+
+    A named call did happen, and another run may have gone on from it. An unnamed one's lease may well be held.
+    """
+    if not answer.status or answer.status in NAMESPACE_IS_GONE:
+        return None
+    if call.links:
+        return Result(Status.NO_ANSWER, f"a lease could not be confirmed: {answer.value}")
+    return answer if call.is_named() or (call.effect == "acquire" and answer.status not in _TELLING) else None

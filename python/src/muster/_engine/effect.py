@@ -6,7 +6,9 @@ from .._typing import Literal
 from .._wire.primitives import Reader
 
 #: A "watch" waits, and changes nothing. A "named arrival" counts once however often it is made.
-MethodEffect = Literal["change", "read", "watch", "arrival", "named arrival", "acquire", "renew", "release", "delete"]
+MethodEffect = Literal[
+    "change", "read", "watch", "arrival", "named arrival", "poll", "acquire", "renew", "release", "delete"
+]
 
 #: These must be possible wherever a client stands in its program.
 ON_LEASE = ("renew", "release")
@@ -36,6 +38,7 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("allreduce", "reduce"): "named arrival",
     ("allreduce", "allgather"): "named arrival",
     ("allreduce", "broadcast"): "named arrival",
+    ("queue", "poll"): "poll",
     ("semaphore", "acquire"): "acquire",
     ("semaphore", "renew"): "renew",
     ("semaphore", "release"): "release",

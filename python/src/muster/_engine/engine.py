@@ -10,6 +10,7 @@ from .calls import Call, Calls, GeneratedId
 from .channel import Channel
 from .home import Home
 from .receipts import LEAST_BYTES, Receipts
+from .recovery import recover
 from .renewal import Renewal
 from .request import Options, Request
 from .settings import Settings
@@ -68,16 +69,17 @@ class Engine:
             self._submit_after_end(request)
             return
         self._look_up_namespace()
+        if request.kind == "resume":
+            self._last_attempt = 0  # Semaphores tell runs apart by how far apart their attempts lie.
         self.tracker.begin(request, now)
 
     def start_over(self, requests: list[Request[Any]]) -> None:
         """An exception has cut a turn short, and the driver has dropped its links. Takes the callers' requests."""
         self.home.start_over()
-        self.calls.clear()
         self._receipts.owed.clear()
         self._namespace_lookup = None
         self._closers = [request for request in requests if request.kind == "closed" and not request.done]
-        self.tracker.start_over([request for request in requests if request not in self._closers])
+        recover(self.tracker, self.calls, [request for request in requests if request not in self._closers])
         if self.refusal is not None:
             self.refuse_all(self.refusal.status, self.refusal.value)
         elif self._closing.has_begun:

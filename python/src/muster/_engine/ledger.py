@@ -67,13 +67,13 @@ class Ledger:
             if kept.place() == call.place():
                 self.remove(kept)
 
-    def deleted(self, deletion: Call) -> None:
-        """The delete may have overtaken a wait, which then counts in the new object, so only its answer can tell."""
-        for call in self.calls():
-            if call.object_name == deletion.object_name and call.request_id < deletion.request_id:
-                call.outlived_delete = True
-                if call in deletion.answered_before:
-                    self.remove(call)
+    def deleted_by(self, deletion: Call) -> list[Call]:
+        return [call for call in self.calls() if call.deleted_by is deletion]
+
+    def lease_is_not_held(self, place: object) -> None:
+        for kept in self.calls():
+            if kept.place() == place and kept.has_unconfirmed_lease and not kept.links:
+                self.remove(kept)
 
     def is_withdrawing_question_of(self, call: Call) -> bool:
         return any(kept.asked_for == call.place() and kept.result is None for kept in self.calls())

@@ -18,14 +18,14 @@ class Prerequisites:
     def add(self, call: Call, repeats: list[tuple[str, int]]) -> None:
         """Takes the object and the repeat of each of the call's positions."""
         if self._checkpoint is not None:
-            _link(self._checkpoint, call)
+            link(self._checkpoint, call)
         for object_name, repeat in repeats:
             if repeat > 1:
                 self._repeated_reads.setdefault(call, set()).add(object_name)
             elif not repeat:
                 for read, objects in self._repeated_reads.items():
                     if read is not call and object_name in objects:
-                        _link(read, call)
+                        link(read, call)
         if call.kind == "checkpoint":
             self._checkpoint = call
 
@@ -37,6 +37,6 @@ class Prerequisites:
             follower.prerequisites.remove(call)
 
 
-def _link(first: Call, second: Call) -> None:
+def link(first: Call, second: Call) -> None:
     first.followers.append(second)
     second.prerequisites.append(first)

@@ -6,11 +6,13 @@ from .._errors import DidNotHappenError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from .._wire.frames import Result
-from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES
+from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, Reader
+from . import carried
 from .calls import Call
-from .positions import READS, Positions
-from .prerequisites import Prerequisites
+from .numbering import Numbering
+from .positions import READS
 from .request import ENTERED_LOOPS, Request
+from .survey import Survey
 
 #: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
 _HEADER_BYTES = 48
@@ -37,8 +39,8 @@ class ProgramOrder:
         self.inherited = False
         #: Calls that ended without a recorded outcome. Only repeating them lets the program go on.
         self._unsettled: dict[int, Call] = {}
-        self._positions = Positions(1)
-        self._prerequisites = Prerequisites()
+        self._numbering = Numbering(1, 1)
+        self._carried: carried.Carried = []
         #: The objects that were changed before the first resume, if that found no checkpoint. None until then.
         self._changed_before_resume: set[str] | None = None
         #: Follows the numbers of those changes, or a group would take them for a run that went past a checkpoint.
@@ -46,13 +48,14 @@ class ProgramOrder:
         self._task_loops: set[TaskScope] = set()
         self._calls_made = 0
         self._under_way = 0
-        self._resuming = False
+        #: The request that no call may pass.
+        self._busy_with: str | None = None
         self._is_lost = False
 
     def lose_place(self) -> None:
         """An exception may have cut the numbering of a call short. Only `resume` can find the place again."""
         self._is_lost = self.name is not None
-        self._under_way, self._resuming = 0, False
+        self._under_way, self._busy_with = 0, None
         self._unsettled.clear()
 
     def begin_tasks(self) -> TaskScope:
@@ -66,7 +69,7 @@ class ProgramOrder:
     def end_tasks(self, loop: TaskScope, wait: bytes, all_done: bool) -> None:
         """Takes the operation that waits for the whole set."""
         if loop in self._task_loops and self.name is not None:
-            (self._positions.waited_for if all_done else self.diverged)(wait)
+            self._numbering.in_turn(lambda positions: (positions.waited_for if all_done else positions.diverged)(wait))
         self._task_loops.discard(loop)
         _OPEN_LOOPS.discard(loop)
 
@@ -88,7 +91,14 @@ class ProgramOrder:
         return only_reads or bool(loops)
 
     def diverged(self, wait: bytes) -> None:
-        self._positions.diverged(wait)
+        self._numbering.in_turn(lambda positions: positions.diverged(wait))
+
+    def stepped(self, request: Request[Any]) -> None:
+        """Takes a request with a step key or a number of its own."""
+        if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
+            step = request.options.step
+            key = (str(request.options.sequence) if step is None else Reader(step).text()).encode()
+            self._numbering.in_turn(lambda positions: positions.stepped(key))
 
     def require_name(self, feature: str) -> None:
         if self.name is None:
@@ -106,89 +116,97 @@ class ProgramOrder:
 
     def number(self, request: Request[Any]) -> Call:
         """The unsettled call that the request repeats, or else a call at the next position."""
-        if self.inherited:
-            raise RuntimeError(
-                f"client {self.name} numbers its calls in the original: use `step` here, or another name"
-            )
-        if self._resuming:
-            raise RuntimeError("a named client cannot make calls until resume has returned")
-        if self._is_lost:
-            raise OutcomeUnknownError(
-                Status.NOT_SENT,
-                f"an interrupt made client {self.name} lose its place, and an earlier copy of this call may have got "
-                "through: resume, or start the worker again",
-            )
+        self._require_place()
+        if self._busy_with is not None:
+            raise RuntimeError(f"a named client cannot make calls until {self._busy_with} has returned")
         call = self._repeated(request) if self._unsettled else self._fresh(request)
         self._under_way += 1
         return call
 
-    def is_blocked(self, request: Request[Any]) -> bool:
-        """Whether the request would be refused because another call must be repeated first."""
-        if self._is_lost:
-            return True
-        return bool(self._unsettled) and not any(call.is_repeated_by(request) for call in self._unsettled.values())
+    def lets_pass(self, request: Request[Any]) -> bool:
+        """For a call on a lease: whether it goes under a generated id, since a position would refuse or delay it."""
+        if self._is_lost or self._unsettled:
+            return self._busy_with is not None or not any(
+                call.is_repeated_by(request) for call in self._unsettled.values()
+            )
+        if self._numbering.open_chain is None:
+            return False
+        self._numbering.in_turn(lambda positions: positions.take(request.as_part()))
+        return True
 
-    def checkpoint(self, request: Request[Any]) -> Call:
-        """The save is a change like any other, and names the number after its own, where a rerun goes on."""
+    def survey(self) -> Survey | None:
+        """A checkpoint may be what makes room. So it may give up calls that found none, if no run has made them."""
         self._require_quiet("checkpoint")
-        self._give_up_refused_calls()
+        self._require_place()
+        calls = self._unsettled.values()
+        if not calls or not all(call.found_no_room and call.kind != "checkpoint" for call in calls):
+            return None
+        floor = self._numbering.positions.floor
+        unmade = sum(
+            part.effect not in READS and (call.progress is None or place not in call.progress.results)
+            for call in calls
+            for place, part in call.parts.items()
+        )
+        self._busy_with = "checkpoint"
+        return Survey(str(self.name), floor, self._numbering.next_sequence() - floor - unmade)
+
+    def survey_ended(self) -> None:
+        self._busy_with = None
+
+    def unsettled(self) -> list[Call]:
+        return [self._unsettled[number] for number in sorted(self._unsettled)]
+
+    def checkpoint(self, request: Request[Any], after_survey: bool = False) -> Call:
+        """The save is a change like any other, and names the number after its own, where a rerun goes on."""
         repeated = any(call.kind == "checkpoint" for call in self._unsettled.values())
-        floor = self._positions.floor if repeated else self._positions.sequence + 1
-        self._address(request, "save", _POSITIONAL + floor, request.operation)
-        if repeated:
+        floor, sequence = self._numbering.positions.floor, self._numbering.next_sequence()
+        next_floor = floor if repeated else sequence + 1
+        half_done = self._carried + carried.carried_by(self.unsettled() if after_survey else [])
+        self._address(request, "save", _POSITIONAL + next_floor, carried.saved_form(request.operation, half_done))
+        if after_survey:
+            self._numbering, self._carried = Numbering(floor, sequence), half_done
+            self._unsettled.clear()
+        elif repeated:
             self._replace_refused_checkpoint(request)
         call = self.number(request)
         if not repeated:
-            self._positions = Positions(floor)
+            self._follow(call, next_floor)
         return call
 
     def resume(self, request: Request[Any]) -> Call:
         """The read has no position: how often a worker resumed must not shift its calls."""
         self._require_quiet("resume")
         self._address(request, "get")
-        self._resuming = True
+        self._busy_with = "resume"
         return Call("none", request)
 
     def resumed(self, result: Result | None) -> None:
         """Goes back to the checkpoint, or without one to the beginning."""
-        self._resuming = False
+        self._busy_with = None
         if result is not None and not result.status:
-            number = 1 if result.value is None else result.value[0]
+            number, saved = result.value or (1, b"")
             if self._changed_before_resume is None:
-                self._changed_before_resume = set(self._positions.changes if number == 1 else ())
-                self._first_change = self._positions.sequence if number == 1 else 1
-            self._positions = Positions(1 if number == 1 else max(0, number - _POSITIONAL))
-            if number == 1:
-                self._positions.sequence = self._first_change
-            self._prerequisites = Prerequisites()
+                self._first_change = self._numbering.next_sequence() if number == 1 else 1
+                self._changed_before_resume = self._numbering.changed_objects() if number == 1 else set()
+            floor = 1 if number == 1 else max(0, number - _POSITIONAL)
+            self._numbering = Numbering(floor, self._first_change if number == 1 else floor)
+            self._carried = carried.parts_of(saved)[1]
             self._unsettled.clear()
             self._is_lost = False
 
     def ended(self, call: Call, settled: bool) -> None:
         self._under_way -= 1
         if settled:
-            self._prerequisites.settled(call)
+            self._numbering.settled(call)
         else:
             self.must_repeat(call)
 
     def must_repeat(self, call: Call) -> None:
         self._unsettled[call.sequence] = call
 
-    def _give_up_refused_calls(self) -> None:
-        """A checkpoint may be what makes room, so it takes the place of the last calls if those found none.
-
-        Should another run make one of them after all, its group sees the checkpoint's number used twice, and refuses
-        to go on.
-        """
-        calls = self._unsettled.values()
-        if not calls or not all(call.found_no_room and call.kind != "checkpoint" and not call.links for call in calls):
-            return
-        changes = [call.first_change for call in calls if call.effect not in READS]
-        first = self._positions.sequence - len(changes)
-        if all(change >= first for change in changes):
-            self._positions.sequence = first
-            self._prerequisites = Prerequisites()
-            self._unsettled.clear()
+    def _follow(self, checkpoint: Call, floor: int) -> None:
+        self._numbering = Numbering(floor, floor)
+        self._numbering.prerequisites.add(checkpoint, [])
 
     def _replace_refused_checkpoint(self, request: Request[Any]) -> None:
         """A smaller state may fit. It has the same position, so only one of the two can be saved."""
@@ -196,13 +214,10 @@ class ProgramOrder:
         if not others and refused.found_no_room and not refused.is_repeated_by(request):
             call = self._unsettled[refused.sequence] = Call("program order", request)
             call.sequence, call.positions = refused.sequence, refused.positions
-            self._prerequisites = Prerequisites()
-            self._prerequisites.add(call, [(request.object_name, 0)])
+            self._follow(call, self._numbering.positions.floor)
 
     def _fresh(self, request: Request[Any]) -> Call:
-        done = 0 if request.progress is None else len(request.progress.results)
-        parts = request.links[done:] or (request,)
-        for part in parts:
+        for part in request.links or (request,):
             # Nothing tells whether those changes were a first attempt, which is now repeated, or were setting up.
             if part.object_name in (self._changed_before_resume or ()) and part.effect not in READS:
                 raise RuntimeError(
@@ -211,10 +226,13 @@ class ProgramOrder:
                 )
         call = Call("program order", request)
         self._calls_made = call.sequence = self._calls_made + 1
-        call.first_change = self._positions.sequence
-        taken = [self._positions.take(part) for part in parts]
-        call.positions = tuple(position for position, _ in taken)
-        self._prerequisites.add(call, [(part.object_name, repeat) for part, (_, repeat) in zip(parts, taken)])
+        if call.progress is None:
+            call.parts = {0: request.as_part()}
+        else:
+            if self._carried and request.progress is None:
+                carried.take_up(self._carried, call)
+            call.parts = {place: call.links[place].as_part() for place in call.progress.remaining()}
+        self._numbering.add(call)
         return call
 
     def _repeated(self, request: Request[Any]) -> Call:
@@ -231,11 +249,23 @@ class ProgramOrder:
             "has no recorded outcome: make that call again before any other, or start the worker again",
         )
 
+    def _require_place(self) -> None:
+        if self.inherited:
+            raise RuntimeError(
+                f"client {self.name} numbers its calls in the original: use `step` here, or another name"
+            )
+        if self._is_lost:
+            raise OutcomeUnknownError(
+                Status.NOT_SENT,
+                f"an interrupt made client {self.name} lose its place, and an earlier copy of this call may have got "
+                "through: resume, or start the worker again",
+            )
+
     def _require_quiet(self, feature: str) -> None:
         self.require_name(feature)
         if self._task_loops:
             raise RuntimeError(f"{feature} must wait until the loop over tasks has ended")
-        if self._under_way or self._resuming:
+        if self._under_way or self._busy_with:
             raise RuntimeError(f"{feature} must wait until the client's earlier calls have finished")
 
     def _address(self, request: Request[Any], method: str, *arguments: object) -> None:

@@ -25,6 +25,19 @@ class ChainProgress:
         self._running: list[int] = []
         self._parts: dict[int, Result] = {}
 
+    def begin_with(self, results: dict[int, Any]) -> None:
+        self.results = results
+        self.current = self._first_unfinished = self.remaining()[0]
+
+    def can_break(self) -> bool:
+        """Whether one of its remaining calls could fail before another has begun."""
+        places = self.remaining()
+        return not all(self._beside_next[places[0] : places[-1]])
+
+    def last_begun(self) -> int:
+        """The place of the last call that runs beside the current one."""
+        return self._beside_next.index(False, self.current)
+
     def remaining(self) -> list[int]:
         return [place for place in range(len(self._beside_next)) if place not in self.results]
 
@@ -51,7 +64,7 @@ class ChainProgress:
     def on_part(self, place: int, result: Result) -> Result | None:
         """After the last answer, returns the one that decides the chain's course, whose call is then current."""
         if not self._running:
-            last = self._beside_next.index(False, self.current)
+            last = self.last_begun()
             self._running = [call for call in range(self.current, last + 1) if call not in self.results]
         if place >= len(self._running) or place in self._parts:
             raise MalformedError("an answer is for no call of its chain")

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from contextvars import ContextVar
 
-from .._errors import MusterError, Status
+from .._errors import DidNotHappenError, Status
 from .._typing import TYPE_CHECKING, Any, Callable, Generic, Literal, NamedTuple, TypeVar, cast
 from .effect import MethodEffect
 from .timing import NEVER
@@ -35,6 +35,14 @@ class Options(NamedTuple):
     sequence: int = 0
 
 
+class Part(NamedTuple):
+    """What a position depends on, of a call or of one of a chain's."""
+
+    object_name: str
+    effect: MethodEffect
+    operation: bytes
+
+
 class Request(Generic[T]):
     """One use of a method, and in the end its outcome."""
 
@@ -52,6 +60,8 @@ class Request(Generic[T]):
     progress: ChainProgress | None = None
     #: Set if it does not follow from the client and the options.
     identity: Identity | None = None
+    #: Of an anonymous arrival: the thread or task that made it.
+    party: object = None
     deadline = NEVER
     wait_limit_at = NEVER
     done = False
@@ -77,6 +87,9 @@ class Request(Generic[T]):
             self._at_wait_limit = (result,)
         return self
 
+    def as_part(self) -> Part:
+        return Part(self.object_name, self.effect, self.operation)
+
     def finish(self, value: Any, error: Exception | None) -> None:
         self.value = value
         self.error = error
@@ -86,6 +99,6 @@ class Request(Generic[T]):
         error = self.error
         if error is None:
             return cast("T", self.value if self._convert is None else self._convert(self.value))
-        if self._at_wait_limit and isinstance(error, MusterError) and error.status is Status.WAIT_LIMIT:
+        if self._at_wait_limit and isinstance(error, DidNotHappenError) and error.status is Status.WAIT_LIMIT:
             return cast("T", self._at_wait_limit[0])
         raise error

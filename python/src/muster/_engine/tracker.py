@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from .._errors import FIRST_UNKNOWN, ChainBrokenError, DidNotHappenError, MusterError, OutcomeUnknownError, Status
-from .._typing import Any, cast
+from .._errors import FIRST_UNKNOWN, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._typing import Any
 from .._wire.frames import Result
-from . import confirmation
+from . import confirmation, outcomes
+from .arrivals import Arrivals
 from .calls import Call, Calls
 from .closing import Closing
 from .effect import ON_LEASE
@@ -16,10 +17,9 @@ from .settings import Settings
 from .timing import NEVER
 
 USUAL_DEADLINE = 30.0
-# A relay can make these refusals by itself, without seeing the call's record.
-_RELAYS_REFUSALS = (Status.MALFORMED, Status.DENIED)
-_NOT_THE_OBJECTS_ANSWER = (*_RELAYS_REFUSALS, Status.FULL, Status.NO_NAMESPACE)
-_INTERRUPTED = "the client was interrupted"
+#: How long after its request's limit a wait is taken to be running under an earlier copy's.
+_LIMIT_GRACE = 0.2
+_NOT_THE_OBJECTS_ANSWER = (*outcomes.RELAYS_REFUSALS, Status.FULL, Status.NO_NAMESPACE)
 
 
 class RequestTracker:
@@ -32,6 +32,7 @@ class RequestTracker:
         self.left_in_doubt = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
+        self._arrivals = Arrivals(self.ledger)
         self.closing = Closing(calls, self.ledger, self._default_deadline)
 
     def begin(self, request: Request[Any], now: float) -> None:
@@ -39,59 +40,22 @@ class RequestTracker:
             request.wait_limit_at = now + request.options.wait_limit
         try:
             identity = self._identity_of(request)
-            call = self._resume(request) if identity == "generated" and request.kind in WAITS else None
-            call = call or self._start(request, identity)
+            resumable = identity == "generated" and (request.kind in WAITS or request.effect == "poll")
+            call = (self._resume(request) if resumable and self.ledger else None) or self._start(request, identity)
         except (MusterError, RuntimeError, ValueError) as error:
             self.finish(request, None, error)
             return
-        request.progress = call.progress
         request.deadline = self._deadline_of(request, now)
-        call.request = request
-        request.call = call
-        self.ledger.remove(call)
         self._calls.due_by(request.deadline)
+        self._tie(request, call)
         if call.result is not None:
             self._calls.add(call)
             self.answered(call, call.result)
 
-    def start_over(self, requests: list[Request[Any]]) -> None:
-        """Makes the calls again from the ledger and the requests, after an exception that left any step undone.
-
-        Where the two disagree on who owns a call, the ledger does. Only the place in a program cannot be recovered.
-        """
-        kept = set(self.ledger.calls())
-        for call in kept:
-            call.request = call.question = call.confirms = None
-            call.detach()
-            if call.undo is not None:
-                call.undo.detach()
-        owned = []
-        for request in requests:
-            if request.call in kept or not (request.done or request.call):
-                request.finish(None, OutcomeUnknownError(Status.NO_ANSWER, _INTERRUPTED))
-                request.call = None
-            elif isinstance(request.call, Call):
-                request.call.detach()
-                request.call.request = None if request.done else request
-                owned += [] if request.done else [request.call]
-        for call in sorted([*kept, *owned], key=lambda call: call.request_id):
-            if call.request is not None or (call.result is None and not call.is_named()):
-                self._calls.add(call)
-                if call.asked_for is not None:
-                    self._discard(call)
-        for call in owned:
-            if call.question is not None:
-                call.question.detach()
-                if call.question.result is None:
-                    self._calls.add(call.question)
-                self._drop_question(call)
-            call.followers = []
-            if call.identity == "program order" or call.kind == "resume":
-                self.fail(cast("Request[Any]", call.request), _INTERRUPTED)
-            elif call.result is not None:
-                self.answered(call, call.result)
-        self.program.lose_place()
-        self.finished[:] = [request for request in requests if request.done]
+    def send(self, call: Call) -> None:
+        self._calls.add(call)
+        if self._must_wait(call):
+            self._calls.hold(call)
 
     def refuse(self, request: Request[Any], status: Status, message: str) -> None:
         """Answers a request to a client that has ended. It may be the repeat of a call that did happen."""
@@ -113,22 +77,16 @@ class RequestTracker:
         elif call.confirms is not None:
             self._confirmed(call, *call.confirms, result)
         elif result.status is Status.CONFLICT and call.identity == "generated" and not call.restarted:
-            self._restart(call)  # A clone of this process has used the number.
+            self._calls.restart(call)  # A clone of this process has used the number.
             call.restarted = True
-        elif result.status is Status.DELETED and call.outlived_delete and call.request is not None:
-            self._restart(call)  # A caller that has deleted an object means its next wait for the new one.
-        elif result.status is Status.WAIT_LIMIT and call.request is not None and _waits_on(call, call.request):
+        elif call.request is None:
+            self._settle(call, result)
+        elif call.survey is not None and not result.status:
+            self._surveyed(call, call.request, result)
+        elif _came_to_nothing_for_another(call, call.request, result):
             self._wait_again(call, call.request, result)
-        elif call.request is not None and confirmation.is_needed(call, result):
-            if call.is_named():
-                call.has_unconfirmed_lease |= call.retry and call.current().effect == "acquire"
-            else:
-                call.result = result
-            self._calls.hold(call)
-            question = confirmation.question(call, result)
-            question.confirms, question.asked_for = (call, result), call.place()
-            call.question = question
-            self._calls.add(question)
+        elif confirmation.is_needed(call, result):
+            self._ask(call, result)
         else:
             self._settle(call, result)
 
@@ -140,12 +98,13 @@ class RequestTracker:
         self.left_in_doubt |= call.is_named()
         if call.effect == "named arrival" and call.may_have_happened():
             self.ledger.doubt(call)
-        is_replayed = call.is_named() and call.question is not None and not call.has_taken()
-        self._drop_question(call)
-        if not is_replayed:  # Otherwise what it took is an earlier run's.
-            self.ledger.keep(call)
+        call.was_given_up = True
+        self.drop_question(call)
+        self.ledger.keep(call)
         request.call = None
         call.request = None
+        if call.is_anonymous_arrival():
+            self._arrivals.left(call)
         if call.stage == "over":
             if call.identity == "program order":
                 self.program.must_repeat(call)
@@ -185,6 +144,46 @@ class RequestTracker:
         request.finish(value, error)
         self.finished.append(request)
 
+    def drop_question(self, call: Call) -> None:
+        question = call.question
+        if question is not None:
+            self.ledger.keep(question)
+            call.question = question.confirms = None
+            if question.stage != "over":
+                self.discard(question)
+
+    def discard(self, call: Call) -> None:
+        """Nobody wants this call of a generated id any more, so it must not be left waiting in its object."""
+        if call.may_take() or (call.may_have_happened() and call.effect == "watch"):
+            self._calls.withdraw(call)
+        else:
+            self._calls.remove(call)
+
+    def _tie(self, request: Request[Any], call: Call) -> None:
+        request.progress = call.progress
+        call.wait_limit_at, call.is_ending, call.ends_at = request.wait_limit_at, False, NEVER
+        if request.kind in WAITS and (call.resumed or call.is_named()) and not call.links:
+            call.ends_at = request.wait_limit_at + _LIMIT_GRACE
+            self._calls.due_by(call.ends_at)
+        call.request = request
+        request.call = call
+        if self.ledger:
+            self.ledger.remove(call)
+        deletion, call.deleted_by = call.deleted_by, None
+        if deletion is not None:
+            self._release(deletion)
+        if call.is_anonymous_arrival():
+            self._arrivals.begun(call, request.party)
+
+    def _must_wait(self, call: Call) -> bool:
+        if call.effect == "delete" and any(kept.result is None for kept in self.ledger.deleted_by(call)):
+            return True
+        return bool(call.prerequisites)
+
+    def _release(self, call: Call) -> None:
+        if not self._must_wait(call):
+            self._calls.release(call)
+
     def _must_ask_again(self, call: Call, result: Result) -> bool:
         """Another run may have withdrawn the call as it closed.
 
@@ -205,80 +204,94 @@ class RequestTracker:
     def _repeats_arrival(self, call: Call) -> bool:
         return call.effect == "named arrival" and self.ledger.is_in_doubt(call.operation)
 
-    def _drop_question(self, call: Call) -> None:
-        question = call.question
-        if question is not None:
-            self.ledger.keep(question)
-            call.question = question.confirms = None
-            if question.stage != "over":
-                self._discard(question)
-
-    def _discard(self, call: Call) -> None:
-        """Nobody wants this call of a generated id any more, so it must not be left waiting in its object."""
-        if call.may_take() or (call.may_have_happened() and call.effect == "watch"):
-            self._calls.withdraw(call)
+    def _ask(self, call: Call, result: Result) -> None:
+        if call.is_named():
+            call.has_unconfirmed_lease |= call.current().effect == "acquire"
         else:
-            self._calls.remove(call)
+            call.result = result
+        self._calls.hold(call)
+        question = confirmation.question(call, result, self.program.name)
+        question.confirms, question.asked_for = (call, result), call.place()
+        call.question = question
+        self._calls.add(question)
 
     def _confirmed(self, question: Call, call: Call, old: Result, answer: Result) -> None:
         question.result = answer
         self._calls.remove(question)
-        result = confirmation.verdict(call, old, answer)
-        if result is None:
+        call.has_unconfirmed_lease &= bool(answer.status) and answer.status not in confirmation.NOT_HELD
+        if (request := call.request) is not None and (told := confirmation.leaves_call_open(call, answer)):
+            if call.is_named() and not call.has_unconfirmed_lease:
+                call.result = answer  # Closing has nothing to withdraw.
+            self.give_up(request)  # As at a deadline, the call is kept for the caller's repeat, or for closing.
+            self.finish(request, None, OutcomeUnknownError(told.status, told.value))
+        elif (result := confirmation.verdict(call, old, answer)) is None:
             call.question = None
-            self._restart(call)
-        elif (request := call.request) is not None and confirmation.leaves_lease_in_doubt(call, result):
-            self.give_up(request)  # As at a deadline, the lease is kept for the caller's repeat, or for closing.
-            self.finish(request, None, OutcomeUnknownError(result.status, result.value))
+            self._calls.restart(call)
         else:
-            call.has_unconfirmed_lease &= bool(result.status) and bool(call.links)
             self._settle(call, result)
             call.question = None
             self._calls.release(call)
 
+    def _surveyed(self, call: Call, request: Request[Any], result: Result) -> None:
+        self._calls.remove(call)
+        try:
+            if call.survey.is_done_after(*result.value):
+                self.program.survey_ended()
+                given_up = self.program.unsettled()
+                following = self.program.checkpoint(request, after_survey=True)
+                for unmade in given_up:
+                    self.ledger.remove(unmade)
+            else:
+                following = call.survey.next_call()
+        except DidNotHappenError as error:
+            self.program.survey_ended()
+            self.finish(request, None, error)
+        else:
+            self.send(following)
+            self._tie(request, following)
+        call.request = None
+
     def _wait_again(self, call: Call, request: Request[Any], result: Result) -> None:
         """A named client's call keeps its recorded outcome, so the rest of the request moves on to new positions."""
         if call.identity == "generated":
-            self._restart(call)
+            self._calls.restart(call)
             return
         call.result = result
         request.call = call.request = None
         self._end(call, result)
         self.program.diverged(call.operation)
         try:
-            following = self._start(request, "program order")
+            self._tie(request, self._start(request, "program order"))
         except (DidNotHappenError, RuntimeError):
-            self.finish(request, None, _failure(call, result))
-        else:
-            request.call, following.request = following, request
-
-    def _restart(self, call: Call) -> None:
-        if call.request is not None:
-            call.wait_limit_at = call.request.wait_limit_at
-        self._calls.restart(call)
+            self.finish(request, None, outcomes.failure(call, result))
 
     def _settle(self, call: Call, result: Result) -> None:
         if not result.status and call.progress is not None and call.progress.advance(result.value):
             return
-        call.result_is_unknown = _leaves_open_what_it_took(call, result.status)
+        call.result_is_unknown = outcomes.leaves_open_what_it_took(call, result.status)
         call.result = result
         request = call.request
-        if request is None:
-            if call in self.ledger:
-                self.ledger.keep(call)
-        else:
+        if request is not None:
             self._tell(request, call, result)
             call.request = None
+        elif call in self.ledger:
+            if call.asked_for is not None and result.status in confirmation.NOT_HELD:
+                self.ledger.lease_is_not_held(call.asked_for)
+            self.ledger.keep(call)
+        if call.deleted_by is not None:
+            self._release(call.deleted_by)
+        if call.is_anonymous_arrival():
+            self._arrivals.left(call, released=request is not None and not result.status)
         if call.stage != "over":
             self._end(call, result)
 
     def _tell(self, request: Request[Any], call: Call, result: Result) -> None:
         if result.status in _NOT_THE_OBJECTS_ANSWER and self._repeats_arrival(call):
             call.in_doubt = True
-        error = _failure(call, result) if result.status else None
+        error = outcomes.failure(call, result) if result.status else None
         is_unknown = isinstance(error, OutcomeUnknownError)
         self.left_in_doubt |= is_unknown and call.is_named()
-        if call.effect == "named arrival":
+        if call.effect == "named arrival" and (is_unknown or error is None):
             (self.ledger.doubt if is_unknown else self.ledger.lift_doubt)(call)
         if call.has_unconfirmed_lease or (call.result_is_unknown and call.may_take()):
             call.is_spent = True
@@ -286,30 +299,37 @@ class RequestTracker:
         elif self.ledger and call.is_named() and result.status < FIRST_UNKNOWN and not call.result_is_unknown:
             self.ledger.settled(call)
         if call.effect == "delete" and error is None:
-            self.ledger.deleted(call)
+            for kept in self.ledger.deleted_by(call):
+                self.ledger.remove(kept)
         self.finish(request, None if error else result.value, error)
 
     def _end(self, call: Call, result: Result | None) -> None:
         self._calls.remove(call)
         if call.kind == "resume":
             self.program.resumed(result)
+        elif call.survey is not None:
+            self.program.survey_ended()
         elif call.identity == "program order":
-            settled = result is not None and _settles(call, result.status)
+            settled = result is not None and outcomes.uses_up_position(call, result.status)
             call.found_no_room = result is not None and result.status is Status.NO_ROOM
             self.program.ended(call, settled)
             for follower in call.followers:
-                if not settled and follower.request is not None:
-                    self.fail(follower.request, f"it follows {call.describe()}, which has no outcome")
-                elif not follower.prerequisites:
-                    self._calls.release(follower)
+                unanswered = next((first for first in follower.prerequisites if first.stage == "over"), None)
+                if unanswered is None:
+                    self._release(follower)
+                elif follower.request is not None:
+                    self.fail(follower.request, f"it follows {unanswered.describe()}, which has no outcome")
             if settled:
                 call.followers.clear()
 
     def _resume(self, request: Request[Any]) -> Call | None:
-        call = next(iter(self.ledger.equal_to(request.operation)), None) if self.ledger else None
+        given_up = self.ledger.equal_to(request.operation)
+        call = self._arrivals.choose(request, given_up) if request.effect == "arrival" else next(iter(given_up), None)
         if call is not None and call.is_repeatable():  # Its answer may be on its way from before this request.
             self.ledger.remove(call)
-            self._discard(call)
+            self.discard(call)
+            if call.deleted_by is not None:
+                self._release(call.deleted_by)
             return None
         if call is not None:
             call.resumed = True
@@ -317,19 +337,31 @@ class RequestTracker:
 
     def _start(self, request: Request[Any], identity: Identity) -> Call:
         if request.kind == "checkpoint":
-            call = self.program.checkpoint(request)
+            survey = self.program.survey()
+            call = self.program.checkpoint(request) if survey is None else survey.next_call()
         elif request.kind == "resume":
             call = self.program.resume(request)
+        elif identity == "program order":
+            call = self.program.number(request)
         else:
-            call = self.program.number(request) if identity == "program order" else Call(identity, request)
-        call.wait_limit_at = request.wait_limit_at
+            call = Call(identity, request)
+            if identity == "explicit":
+                self.program.stepped(request)
+            elif call.effect == "release":
+                call.operation = confirmation.signed(call.operation, self.program.name)
         call.result, call.in_doubt = None, False
         if call.effect == "delete":
-            call.answered_before = [kept for kept in self.ledger.calls() if kept.result and not kept.is_named()]
-        self._calls.add(call)
-        if call.prerequisites:
-            self._calls.hold(call)
+            self._end_waits_before(call)
+        self.send(call)
         return call
+
+    def _end_waits_before(self, deletion: Call) -> None:
+        """A delete that overtook a given-up wait would leave it to count in the next object of that name."""
+        for kept in self.ledger.calls():
+            if kept.object_name == deletion.object_name and kept.place() is None:
+                kept.deleted_by = deletion
+                if kept.result is None:
+                    self._calls.end_wait(kept)
 
     def _identity_of(self, request: Request[Any]) -> Identity:
         if request.identity is not None:
@@ -346,7 +378,7 @@ class RequestTracker:
                 raise RuntimeError("a task cannot make a chain: write through the task")
         # The system's objects are outside every namespace, where a named client's records would never be freed.
         elif self.program.name is not None and not request.system:
-            return "generated" if request.effect in ON_LEASE and self.program.is_blocked(request) else "program order"
+            return "generated" if request.effect in ON_LEASE and self.program.lets_pass(request) else "program order"
         return "none" if request.kind == "read" else "generated"
 
     def _deadline_of(self, request: Request[Any], now: float) -> float:
@@ -358,35 +390,12 @@ class RequestTracker:
         return NEVER if request.kind == "wait" else now + self._default_deadline
 
 
-def _waits_on(call: Call, request: Request[Any]) -> bool:
-    """Whether the limit that ended the call was an earlier request's or run's, and this one can wait afresh."""
-    return request.wait_limit_at == NEVER and call.identity in ("generated", "program order")
-
-
-def _leaves_open_what_it_took(call: Call, status: Status) -> bool:
-    """Whatever a named call took is its rerun's, unless closing asked for it."""
-    if status in _RELAYS_REFUSALS:
-        return call.retry
-    return status >= FIRST_UNKNOWN and status is not Status.DROPPED and (call.withdrawing or not call.is_named())
-
-
-def _failure(call: Call, result: Result) -> MusterError:
-    status, message = result.status, result.value
-    done = 0 if call.progress is None else len(call.progress.results)
-    if status is Status.WAIT_LIMIT and call.current().effect == "named arrival":
-        message += ", and a named party's arrival still counts"
-        return ChainBrokenError(status, message, done + 1) if call.links else OutcomeUnknownError(status, message)
-    if status is Status.DROPPED:
-        return OutcomeUnknownError(Status.NO_NAMESPACE, message)
-    if status >= FIRST_UNKNOWN or call.in_doubt:
-        return OutcomeUnknownError(status, message)
-    if status in _RELAYS_REFUSALS and call.retry:
-        return OutcomeUnknownError(status, f"{message}; an earlier copy of the call may have got through")
-    return ChainBrokenError(status, message, done) if done else DidNotHappenError(status, message)
-
-
-def _settles(call: Call, status: Status) -> bool:
-    """A dropped namespace has no reruns to keep in step with. The calls after a checkpoint depend on its success."""
-    if call.kind == "checkpoint":
-        return status in (Status.OK, Status.DROPPED)
-    return status is Status.DROPPED or (status < FIRST_UNKNOWN and status not in (*_RELAYS_REFUSALS, Status.CONFLICT))
+def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Result) -> bool:
+    """Whether it ended at an earlier request's or run's limit, or found nothing for one, so that this one goes on."""
+    if call.resumed and call.effect == "poll":
+        return result.status is Status.WAIT_LIMIT or (not result.status and result.value is None)
+    if result.status is not Status.WAIT_LIMIT:
+        return False
+    if call.identity == "generated":
+        return call.resumed and not call.is_ending
+    return call.identity == "program order" and request.wait_limit_at == NEVER

@@ -44,6 +44,8 @@ class BlockingDriver(Driver):
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         super().__init__(engine, tls)
         self._by_thread: dict[int, _Waiter] = {}
+        #: Unlike a thread's number, what is in here never passes to another.
+        self._of_thread = threading.local()
         self._leader: _Waiter | None = None
         self._followers: dict[Request[Any], threading.Lock] = {}
         #: None if it must be made anew.
@@ -54,6 +56,8 @@ class BlockingDriver(Driver):
     def run(self, request: Request[Any]) -> Any:
         if self._interrupted_waiter() is not None:
             raise RuntimeError(REENTERED)
+        if request.effect == "arrival":
+            request.party = vars(self._of_thread).setdefault("party", object())
         return self._run(request)
 
     def close(self) -> None:

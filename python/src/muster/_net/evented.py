@@ -46,6 +46,8 @@ class AsyncioDriver(Driver):
         self._closes_unwatched = False
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
+        if request.effect == "arrival" and _running_loop() is not None:
+            request.party = asyncio.current_task()  # Before `wait_for` can hand the coroutine to a task of its own.
         awaiter = _Awaiter()
         awaiter.coroutine = self._run(request, awaiter)
         return awaiter.coroutine

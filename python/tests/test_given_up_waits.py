@@ -1,0 +1,137 @@
+"""Who gets a wait that its caller gave up, and under which limit."""
+
+import asyncio
+import contextlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import eventually, fails_with
+
+import muster
+from muster import DidNotHappenError, OutcomeUnknownError, Status
+
+
+def give_up(wait):
+    with fails_with(OutcomeUnknownError, Status.NO_ANSWER):
+        wait()
+
+
+def test_a_release_goes_to_the_thread_whose_arrival_earned_it(run, client):
+    barrier, hasty = client.barrier("b", 3), client.with_deadline(0.3).barrier("b", 3)
+    with muster.Client(namespace=run) as other, ThreadPoolExecutor(1) as bob:
+        first = bob.submit(barrier.wait)
+        eventually(lambda: barrier.status()["waiting"] == 1)
+        give_up(hasty.wait)
+        assert other.barrier("b", 3).wait() == first.result() == 0
+        second = bob.submit(barrier.wait)
+        eventually(lambda: barrier.status()["waiting"] == 1)
+        assert barrier.wait() == 0
+        other.barrier("b", 3).arrive()
+        assert barrier.wait() == second.result() == 1
+
+
+def test_a_release_goes_to_the_task_whose_arrival_earned_it(run, client):
+    async def two_parties():
+        async with muster.AsyncClient(namespace=run) as shared:
+            barrier = shared.barrier("b", 3)
+
+            async def arrivals(count):
+                while (await barrier.status())["waiting"] != count:
+                    await asyncio.sleep(0.002)
+
+            async def bob():
+                return [await barrier.wait(), await barrier.wait()]
+
+            bobs_rounds = asyncio.ensure_future(bob())
+            await arrivals(1)
+            mine = asyncio.ensure_future(barrier.wait())
+            await arrivals(2)
+            mine.cancel()
+            client.barrier("b", 3).arrive()
+            await asyncio.wait_for(arrivals(1), 20)
+            assert await asyncio.wait_for(barrier.wait(), 20) == 0
+            client.barrier("b", 3).arrive()
+            assert await barrier.wait() == 1
+            assert await bobs_rounds == [0, 1]
+
+    asyncio.run(two_parties())
+
+
+def on_new_thread(call):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(call).result()
+
+
+def test_a_lone_party_may_repeat_its_wait_on_another_thread(client):
+    client.ready()
+    on_new_thread(lambda: give_up(client.with_deadline(0.1).barrier("b", 2).wait))
+    client.barrier("b", 2).arrive()
+    assert on_new_thread(client.barrier("b", 2).wait) == 0
+
+
+def test_a_wait_that_could_be_either_partys_is_refused(run, client):
+    barrier = client.barrier("b", 3)
+    with ThreadPoolExecutor(1) as bob:
+        first = bob.submit(barrier.wait)
+        eventually(lambda: barrier.status()["waiting"] == 1)
+        give_up(client.with_deadline(0.3).barrier("b", 3).wait)
+        barrier.arrive()
+        assert first.result() == 0
+    with pytest.raises(RuntimeError, match="cannot tell whose"):
+        on_new_thread(barrier.wait)
+    assert barrier.wait() == 0
+
+
+@pytest.mark.parametrize("name", [None, "ada"])
+def test_a_resumed_wait_ends_at_its_own_limit(run, client, name):
+    with muster.Client(namespace=run, name=name, deadline=20) as worker:
+        worker.ready()
+        hasty = worker.with_deadline(0.1)
+        give_up(hasty.queue("jobs").take)
+        assert worker.queue("jobs").take(limit=0.01) is None
+        give_up(hasty.semaphore("slots").acquire)
+        assert worker.semaphore("slots").try_acquire() is None
+        give_up(hasty.barrier("b", 2).wait)
+        with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+            worker.barrier("b", 2).wait(limit=0.01)
+    assert client.barrier("b", 2).status()["waiting"] == 0
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, proxy, seed):
+    """Only what was put before a delete may be missing. Connections are cut, so that calls overtake one another."""
+    draw, put, taken, deleted = random.Random(seed), [], [], set()
+    client.semaphore("slots").init(2)
+    stop = threading.Event()
+
+    def cut_now_and_then():
+        while not stop.wait(0.05):
+            proxy.cut()
+
+    with ThreadPoolExecutor(1) as pool, muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
+        pool.submit(cut_now_and_then)
+        try:
+            for _ in range(150):
+                hasty = worker.with_deadline(draw.choice([0.0005, 0.003, 0.02]))
+                action, limit = draw.randrange(12), draw.choice([None, 0, 0.01])
+                with contextlib.suppress(muster.MusterError):
+                    if action < 4:
+                        client.queue("jobs").put(len(put))
+                        put.append(len(put))
+                    elif action < 9:
+                        taken.append(
+                            hasty.queue("jobs").take(limit=limit) if action < 7 else hasty.queue("jobs").poll()
+                        )
+                    elif action < 11:
+                        client.semaphore("slots").release(hasty.semaphore("slots").acquire())
+                    else:
+                        worker.queue("jobs").delete()
+                        deleted.update(put)
+        finally:
+            stop.set()
+    found = [item for item in taken if item is not None] + list(iter(client.queue("jobs").poll, None))
+    assert len(found) == len(set(found))
+    assert set(put) - deleted <= set(found)
+    assert client.semaphore("slots").available() == 2
