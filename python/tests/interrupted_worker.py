@@ -1,6 +1,6 @@
 """Raises at every line of the client in turn, and checks what each interrupted worker did to the cluster.
 
-Run as: interrupted_worker.py blocking|asyncio|gevent alone|shared|named NAMESPACE. It prints how many lines it tried.
+Run as: interrupted_worker.py blocking|asyncio|gevent alone|shared|named|parties NAMESPACE. It prints how many lines it tried.
 """
 
 from __future__ import annotations
@@ -34,10 +34,11 @@ RAMP = array("d", range(25_000))
 PIECE_BYTES = 60_000
 ITEMS = ["a", "b", "c"]
 NODE = os.environ["MUSTER_CLUSTER"].split(",")[0]
+ADDRESS = NODE.replace("127.0.0.1", "localhost") if COMPANY == "parties" else NODE
 
 #: Steps that share a group share the lines to try, unless MUSTER_EVERY_STEP is set, which takes three times as long.
 GROUPS = {"connect": "stream", "merge": "stream", "read": "stream", "add": "take", "add again": "take"}
-GROUPS.update(dict.fromkeys(["give up", "resume", "acquire"], "take"))
+GROUPS.update(dict.fromkeys(["give up", "resume", "acquire", "arrive", "delete", "poll"], "take"))
 
 turns._PATIENCE = 0.002
 warnings.filterwarnings("ignore", "coroutine .* was never awaited")
@@ -128,7 +129,7 @@ class Trial:
         self.cancels = number % 2 == 0
         kind = muster.AsyncClient if DRIVER == "asyncio" else muster.Client
         name = self.tag if COMPANY == "named" else None
-        self.client: Any = kind(NODE, nodes="only-given", namespace=RUN, name=name, deadline=60)
+        self.client: Any = kind(ADDRESS, nodes="only-given", namespace=RUN, name=name, deadline=60)
 
     def outcome(self, call: Callable[[], Any]) -> Any:
         return await_outcome(call, self.cancels) if DRIVER == "asyncio" else call()
@@ -183,6 +184,27 @@ class Trial:
         assert sorted(taken) == ITEMS
         assert self.observer.semaphore(slots).available() == 1
 
+    def arrive_and_delete(self) -> None:
+        """Its arrival counts once, and none outlives its delete."""
+        barrier, jobs = self.client.barrier(self.tag + "barrier", 2), self.tag + "jobs"
+        others, hasty = (
+            self.observer.barrier(barrier.name, 2),
+            self.client.with_deadline(0.002).barrier(barrier.name, 2),
+        )
+        self.attempt("connect", self.client.ready)
+        self.attempt("give up", hasty.wait)
+        others.arrive()
+        assert (self.attempt("arrive", barrier.wait) or [self.outcome(barrier.wait)]) == [0]
+        with contextlib.suppress(muster.MusterError):
+            self.outcome(hasty.wait)
+        self.attempt("delete", barrier.delete)
+        self.outcome(barrier.delete)
+        assert others.status()["waiting"] == 0
+        self.observer.queue(jobs).put("a")
+        taken = self.attempt("poll", self.client.queue(jobs).poll)
+        self.outcome(self.client.aclose if DRIVER == "asyncio" else self.client.close)
+        assert [*taken, *iter(self.observer.queue(jobs).poll, None)] == ["a"]
+
     def rerun_by_name(self) -> None:
         """After each interrupt it repeats the call. If it has lost its place, it goes back to the beginning."""
         count, jobs = self.client.counter(self.tag + "count"), self.client.queue(self.tag + "jobs")
@@ -235,6 +257,8 @@ class Trial:
     def run(self) -> None:
         if COMPANY == "named":
             self.rerun_by_name()
+        elif COMPANY == "parties":
+            self.arrive_and_delete()
         elif COMPANY == "shared":
             self.start_bystander()
             self.take()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import faulthandler
 import os
 import signal
 import sys
@@ -17,6 +18,7 @@ VARIANTS = [
     ("blocking", "alone"),
     ("blocking", "shared"),
     ("blocking", "named"),
+    ("blocking", "parties"),
     ("asyncio", "alone"),
     ("asyncio", "shared"),
     ("gevent", "shared"),
@@ -25,6 +27,7 @@ VARIANTS = [
 
 def test_an_exception_at_any_line_garbles_no_call_and_loses_nothing(client):
     """The workers mostly wait for the cluster, so they run at once."""
+    faulthandler.cancel_dump_traceback_later()  # Each has its own, and on few cores they take minutes.
     with contextlib.ExitStack() as running:
         workers = {}
         for variant in VARIANTS:

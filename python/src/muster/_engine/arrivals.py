@@ -26,13 +26,13 @@ class Arrivals:
         self._ledger = ledger
         self._companies: dict[bytes, _Company] = {}
 
-    def choose(self, request: Request[Any], given_up: list[Call]) -> Call | None:
+    def choose(self, request: Request[Any]) -> Call | None:
         """The arrival that the request resumes, if it is not a new one."""
         company, party = self._companies.get(request.operation, _Company()), request.party
-        for call in given_up:
-            if call.party is party and party is not None:
-                return call
-        for call in given_up:
+        own = company.last_arrival_of.get(party)
+        if own is not None and own.party is party and party is not None and own in self._ledger:
+            return own
+        for call in self._ledger.equal_to(request.operation):
             if party in company.parties and call.party in company.parties:
                 continue
             if company.releases > call.releases_before:
@@ -55,17 +55,17 @@ class Arrivals:
         company.last_arrival_of[party] = call
         other = next((other for other in company.waiting if other is not call and other.request is not None), None)
         company.waiting[call] = None
-        if other is not None or self._ledger.equal_to(call.operation):
+        if other is not None or any(self._ledger.equal_to(call.operation)):
             company.parties |= {call.party, None if other is None else other.party} - {None}
 
     def left(self, call: Call, released: bool = False) -> None:
         """The call has no caller any more, or has ended without one."""
         company = self._companies.get(call.operation)
-        if company is None:
-            call.releases_before = 0
-            return
+        if company is None:  # Its caller has given up after its release.
+            company = self._companies[call.operation] = _Company()
+            company.last_arrival_of[call.party], call.releases_before = call, 0
         company.waiting.pop(call, None)
         company.releases += released
         call.releases_before += released  # Its caller may yet give up, and its own release then says nothing.
-        if not company.waiting and not self._ledger.equal_to(call.operation):
+        if not company.waiting and not any(self._ledger.equal_to(call.operation)):
             del self._companies[call.operation]

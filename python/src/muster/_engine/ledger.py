@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterator
+
 from .._errors import Status
 from .calls import Call
 
@@ -14,7 +16,7 @@ class Ledger:
     """
 
     def __init__(self) -> None:
-        self._by_operation: dict[bytes, list[Call]] = {}
+        self._by_operation: dict[bytes, dict[Call, None]] = {}
         #: The hashes of waits that have left it, and may count although no caller has been told so.
         self._doubted: set[int] = set()
 
@@ -25,24 +27,23 @@ class Ledger:
         return call in self._by_operation.get(call.operation, ())
 
     def calls(self) -> list[Call]:
-        return [call for calls in list(self._by_operation.values()) for call in calls]
+        return [call for calls in list(self._by_operation.values()) for call in list(calls)]
 
-    def equal_to(self, operation: bytes) -> list[Call]:
+    def equal_to(self, operation: bytes) -> Iterator[Call]:
         """The unnamed calls that a request could take over, oldest first."""
-        return [call for call in self._by_operation.get(operation, ()) if call.can_be_resumed()]
+        return filter(Call.can_be_resumed, self._by_operation.get(operation, ()))
 
     def keep(self, call: Call) -> None:
         """Enters the call, or removes it if it needs no owner as things stand."""
         if not _needs_owner(call):
             self.remove(call)
-        elif call not in self._by_operation.setdefault(call.operation, []):
-            self._by_operation[call.operation].append(call)
+        else:
+            self._by_operation.setdefault(call.operation, {})[call] = None
 
     def remove(self, call: Call) -> None:
         calls = self._by_operation.get(call.operation)
         if calls is not None:
-            if call in calls:
-                calls.remove(call)
+            calls.pop(call, None)
             if not calls:
                 del self._by_operation[call.operation]
 

@@ -324,7 +324,7 @@ class RequestTracker:
 
     def _resume(self, request: Request[Any]) -> Call | None:
         given_up = self.ledger.equal_to(request.operation)
-        call = self._arrivals.choose(request, given_up) if request.effect == "arrival" else next(iter(given_up), None)
+        call = self._arrivals.choose(request) if request.effect == "arrival" else next(given_up, None)
         if call is not None and call.is_repeatable():  # Its answer may be on its way from before this request.
             self.ledger.remove(call)
             self.discard(call)

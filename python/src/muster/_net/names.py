@@ -35,13 +35,12 @@ def as_text(place: Place) -> str:
 
 def look_up(address: str) -> Lookup:
     """A look-up cannot be interrupted, so each name has at most one, which runs on when its callers have given up."""
-    mine = Lookup(address)
-    lookup = _under_way.setdefault(address, mine)
-    if lookup is mine:
+    lookup = _under_way.setdefault(address, Lookup(address))
+    if not lookup.runners:  # An exception may have kept its first caller from starting it.
         try:
-            _thread.start_new_thread(mine.run, ())
+            _thread.start_new_thread(lookup.run, ())
         except RuntimeError:  # No thread can start while the interpreter exits.
-            mine.run()
+            lookup.run()
     return lookup
 
 
@@ -50,12 +49,17 @@ class Lookup:
         self.done = False
         self.problem = "no answer from the name server"
         self._address = address
+        #: The first of these does the work.
+        self.runners: list[object] = []
 
     def places(self) -> list[Place]:
         """What the name last stood for, even if this look-up has failed or is still waiting."""
         return _last_found.get(self._address, [])
 
     def run(self) -> None:
+        self.runners.append(runner := object())
+        if self.runners[0] is not runner:
+            return
         try:
             _last_found[self._address] = _resolve(self._address)
         except (OSError, ValueError) as error:
