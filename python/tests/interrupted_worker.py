@@ -1,6 +1,7 @@
 """Raises at every line of the client in turn, and checks what each interrupted worker did to the cluster.
 
-Run as: interrupted_worker.py blocking|asyncio|gevent alone|shared|named|parties NAMESPACE. It prints how many lines it tried.
+Run as: interrupted_worker.py blocking|asyncio|gevent alone|shared|named|parties NAMESPACE.
+It prints how many lines it tried.
 """
 
 from __future__ import annotations

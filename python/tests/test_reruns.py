@@ -166,8 +166,9 @@ def test_a_chain_can_be_repeated_wherever_a_signal_lands(run, client):
     def add_twice(me, counter, calls_before_signal):
         countdown = itertools.count(calls_before_signal, -1)
 
-        def interrupt(_frame, event, _):
-            if event == "call" and me_has_result() and next(countdown) == 0:
+        def interrupt(frame, event, _):
+            in_client = frame.f_globals["__name__"].startswith("muster.")  # A finalizer would swallow the exception.
+            if event == "call" and in_client and me_has_result() and next(countdown) == 0:
                 raise KeyboardInterrupt
 
         def me_has_result():

@@ -6,11 +6,11 @@ import math
 from collections import OrderedDict
 from collections.abc import Mapping
 
-from .._errors import Status
+from .._errors import FIRST_UNKNOWN, Status
 from .._typing import Any, Literal
 from .._wire import frames
 from .._wire.primitives import varint
-from .effect import takes
+from .effect import is_deployed, takes
 from .progress import ChainProgress
 from .request import WAITS, Identity, Part, Request
 from .timing import NEVER
@@ -130,22 +130,34 @@ class Call:
 
     def may_take(self) -> bool:
         """Whether it may be waiting, or come to wait, for something that it would take from other clients."""
-        return self.may_have_happened() and (self._is_unnamed_poll() or any(map(takes, self._remaining())))
+        return self.may_have_happened() and (self.is_judged_by_result() or any(map(takes, self._remaining())))
 
     def has_taken(self) -> bool:
         if self.progress is not None and any(takes(self.links[place].operation) for place in self.progress.results):
             return True
         if self.result is None or self.result.status not in (Status.OK, Status.CONFIRM):
             return self.has_unconfirmed_lease
-        return self.result.value is not None if self._is_unnamed_poll() else takes(self.current().operation)
+        return not self.took_nothing(self.result) if self.is_judged_by_result() else takes(self.current().operation)
+
+    def is_judged_by_result(self) -> bool:
+        """Whether only its result shows if it takes something: an unnamed poll, or wait on a deployed type."""
+        if self.identity != "generated":
+            return False
+        return self.effect == "poll" or (self.kind in WAITS and is_deployed(self.operation))
+
+    def took_nothing(self, result: frames.Result) -> bool:
+        """For a call that is judged by its result."""
+        if result.status:
+            return result.status < FIRST_UNKNOWN and result.status not in (Status.DENIED, Status.MALFORMED)
+        return result.value is None if self.effect == "poll" else result.remark is True
 
     def may_hold(self) -> bool:
         """Whether it has, may have or may get something that other clients then lack."""
         return self.has_taken() or ((self.result is None or self.result_is_unknown) and self.may_take())
 
     def can_be_resumed(self) -> bool:
-        if self._is_unnamed_poll():
-            return self.result is None or self.has_taken()
+        if self.is_judged_by_result():
+            return not self.is_spent and (self.result is None or not self.took_nothing(self.result))
         return self.identity == "generated" and self.kind in WAITS and self.asked_for is None and not self.is_spent
 
     def place(self) -> object:
@@ -200,9 +212,6 @@ class Call:
             for place, beside_next in self.progress.restart()
         ]
         return frames.chain(self.request_id, calls)
-
-    def _is_unnamed_poll(self) -> bool:
-        return self.effect == "poll" and self.identity == "generated"
 
     def _remaining(self) -> list[bytes]:
         if self.progress is None:

@@ -22,8 +22,8 @@ NOT_HELD = (Status.WAIT_LIMIT, Status.DELETED, *NAMESPACE_IS_GONE)
 
 
 def is_needed(call: Call, result: Result) -> bool:
-    """For a replayed call on a lease, also if its record has gone, and for a resumed wait whose result may be old."""
-    if result.status in (Status.SUPERSEDED, Status.EXPIRED):
+    """For a replayed call on a lease, or one that can have no record, and for a resumed wait that may be old."""
+    if result.status in (Status.SUPERSEDED, Status.EXPIRED, Status.NO_ROOM):
         return call.identity == "program order" and call.current().effect in ON_LEASE
     if result.status or not call.resumed:
         return result.status is Status.CONFIRM
@@ -69,7 +69,7 @@ def verdict(call: Call, old: Result, answer: Result) -> Result | None:
         return answer
     if effect == "acquire":
         return old if answer.value else None
-    if answer.incarnation == old.incarnation and answer.value["round"] > old.value:
+    if answer.remark == old.remark and answer.value["round"] > old.value:
         return old
     call.in_doubt = True
     return Result(Status.DELETED, "the wait that was given up was released, and its barrier has been deleted since")

@@ -54,6 +54,12 @@ def effect_of(type_name: str, method: str, arguments: tuple[object, ...], reads:
     return "named arrival" if effect == "arrival" and len(arguments) > 1 and arguments[1] is not None else effect
 
 
+def is_deployed(operation: bytes) -> bool:
+    """Whether it calls a type whose methods the client does not know."""
+    type_name = Reader(operation).text()
+    return type_name not in _READS and not type_name.startswith("$")
+
+
 def takes(operation: bytes) -> bool:
     """Whether it may wait for something that it would then take from other clients."""
     if not operation:

@@ -21,8 +21,10 @@ class Numbering:
         self.open_chain: Call | None = None
         #: Yet to be counted, in program order. A call that has positions has gone ahead.
         self._behind: list[Call | Callable[[Positions], object]] = []
-        self._named_by_those_waiting: set[str] = set()
-        self._changes_gone_ahead: dict[str, int] = {}
+        #: The objects whose counts depend on the chain's course, or that a call behind it names.
+        self._undecided: set[str] = set()
+        #: By object: the changes that are yet to be counted, and are sure to be.
+        self._sure_changes: dict[str, int] = {}
 
     def next_sequence(self) -> int:
         """As it would be if every call had begun."""
@@ -38,12 +40,12 @@ class Numbering:
             return
         self._behind.append(call)
         name = call.object_name
-        if call.positions or not (call.links or call.effect in READS or name in self._named_by_those_waiting):
-            ahead = self._changes_gone_ahead[name] = self._changes_gone_ahead.get(name, 0) + 1
+        if call.positions or not (call.links or call.effect in READS or name in self._undecided):
+            ahead = self._sure_changes[name] = self._sure_changes.get(name, 0) + 1
             if not call.positions:
                 self._place(call, [(self.positions.of_change(name, ahead), 0)])
         else:
-            self._named_by_those_waiting.update(part.object_name for part in call.parts.values())
+            self._undecided.update(part.object_name for part in call.parts.values())
             link(chain, call)
 
     def in_turn(self, count: Callable[[Positions], object]) -> None:
@@ -60,7 +62,6 @@ class Numbering:
                 if place <= call.progress.last_begun():
                     self.positions.take(part)
             behind, self._behind, self.open_chain = self._behind, [], None
-            self._changes_gone_ahead = {}
             for entry in behind:
                 self.add(entry) if isinstance(entry, Call) else self.in_turn(entry)
 
@@ -72,7 +73,14 @@ class Numbering:
         positions, parts = self.positions, call.parts.values()
         if call.progress is not None and call.progress.can_break():
             self.open_chain, positions = call, positions.copy_for(parts)
-            self._named_by_those_waiting = {part.object_name for part in parts}
+            self._undecided, self._sure_changes = set(), {}
+            for place, part in call.parts.items():
+                if part.effect in READS:
+                    continue
+                if place > call.progress.last_begun():
+                    self._undecided.add(part.object_name)
+                else:
+                    self._sure_changes[part.object_name] = self._sure_changes.get(part.object_name, 0) + 1
         taken = [positions.take(part) for part in parts]
         if not call.positions:
             self._place(call, taken)

@@ -197,7 +197,8 @@ class RequestTracker:
     def _withdrawal_answered(self, call: Call, result: Result) -> None:
         """The result may be the call's own, if that came first. A named call's withdrawal does not bind a rerun."""
         call.in_doubt |= call.is_named() and result.status is Status.WITHDRAWN
-        if call.request is not None and confirmation.is_needed(call, result):
+        is_stale = call.resumed and not result.status and call.is_judged_by_result() and call.took_nothing(result)
+        if call.request is not None and (is_stale or confirmation.is_needed(call, result)):
             self.fail(call.request, "the client was closed")  # Its caller gets no lease, so closing must see to that.
         self._settle(call, result)
 
@@ -392,10 +393,8 @@ class RequestTracker:
 
 def _came_to_nothing_for_another(call: Call, request: Request[Any], result: Result) -> bool:
     """Whether it ended at an earlier request's or run's limit, or found nothing for one, so that this one goes on."""
-    if call.resumed and call.effect == "poll":
-        return result.status is Status.WAIT_LIMIT or (not result.status and result.value is None)
     if result.status is not Status.WAIT_LIMIT:
-        return False
+        return call.resumed and call.is_judged_by_result() and call.took_nothing(result)
     if call.identity == "generated":
         return call.resumed and not call.is_ending
     return call.identity == "program order" and request.wait_limit_at == NEVER

@@ -38,8 +38,8 @@ class Result(NamedTuple):
 
     status: Status
     value: Any
-    #: A barrier may add this to the value.
-    incarnation: int | None = None
+    #: What may follow the value: a barrier's incarnation, or True from a deployed wait that changed nothing.
+    remark: int | None = None
 
 
 def frame(frame_type: int, body: bytes = b"", more_bytes: int = 0) -> bytes:
