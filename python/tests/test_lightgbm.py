@@ -1,17 +1,22 @@
 import json
 import re
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import lightgbm
+import numpy
 import pytest
+import scipy.sparse
 from boosting_rank import digest, shard
 from conftest import ROOT, fails_with, free_ports, output_of, python
 
 import muster.lightgbm
 from muster import DidNotHappenError, Status
+from muster.lightgbm import _rounds, _rows
 
 BINARY = {"objective": "binary"}
+QUIET = {**BINARY, "num_threads": 1, "verbosity": -1}
 
 
 @pytest.fixture
@@ -120,6 +125,113 @@ def test_a_rerun_that_differs_or_is_interrupted_fails_alone(run, client, start):
     interrupted.send_signal(signal.SIGINT)
     assert "KeyboardInterrupt" in output_of(interrupted)
     assert ends([start(run, "model", rank, 2, BINARY) for rank in range(2)]) == undisturbed(client, BINARY, ranks=2)
+
+
+def test_a_rerun_on_other_cores_samples_the_same_rows(run, start):
+    goss = {**BINARY, "data_sample_strategy": "goss"}
+    model = ends([start(run, "undisturbed", rank, 2, goss, rows=5000) for rank in range(2)])
+    fleet = [start(run, "model", rank, 2, goss, rows=5000, dies_after=[None, 3][rank]) for rank in range(2)]
+    assert fleet[1].wait(timeout=120) == -signal.SIGKILL
+    fleet[1] = start(run, "model", 1, 2, {**goss, "num_threads": 2}, rows=5000)
+    assert ends(fleet) == model
+
+
+def test_a_rerun_with_other_rows_is_refused_even_before_the_first_tree(client):
+    def dies(_):
+        raise KeyboardInterrupt
+
+    def until_the_first_tree(rank):
+        with pytest.raises(KeyboardInterrupt):
+            muster.lightgbm.train(client, "model", rank, 2, QUIET, shard(rank, QUIET), callbacks=[dies])
+
+    dies.before_iteration = True
+    in_threads(2, until_the_first_tree)
+    with pytest.raises(muster.lightgbm.DivergedError, match="not repeating"):
+        muster.lightgbm.train(client.with_deadline(20), "model", 1, 2, QUIET, shard(9, QUIET))
+
+
+def test_the_checksum_covers_every_form_of_rows(tmp_path):
+    class Batches(lightgbm.Sequence):
+        def __init__(self, table):
+            self.table = table
+
+        def __getitem__(self, index):
+            return self.table[index]
+
+        def __len__(self):
+            return len(self.table)
+
+    def as_file(table):
+        numpy.savetxt(tmp_path / "rows", table)
+        return tmp_path / "rows"
+
+    table = numpy.random.default_rng(0).standard_normal((5000, 3))
+    changed = table.copy()
+    changed[-1, -1] = 0
+    forms = numpy.asfortranarray, scipy.sparse.csc_matrix, Batches, as_file, lambda rows: [rows[:9], rows[9:]]
+    for form in forms:
+        sums = [_rows.checksum(lightgbm.Dataset(form(rows))) for rows in (table, table.copy(), changed)]
+        assert sums[0] == sums[1] != sums[2]
+    assert len({_rows.checksum(lightgbm.Dataset(table, **{field: table[:, 0]})) for field in ("label", "weight")}) == 2
+
+
+def test_no_callback_sees_a_tree_that_was_made_up_after_an_abort(client):
+    def rank_main(rank):
+        seen = []
+
+        def abort(state):
+            if state.iteration == 2:
+                client.allreduce("model", 2).abort()
+
+        def note(state):
+            seen.append(state.iteration)
+
+        abort.before_iteration = True
+        with fails_with(DidNotHappenError, Status.ABORTED):
+            muster.lightgbm.train(client, "model", rank, 2, QUIET, shard(rank, QUIET), callbacks=[abort, note])
+        return seen
+
+    seen = in_threads(2, rank_main)
+    for thread in threading.enumerate():
+        if thread.name == "muster-lightgbm":
+            thread.join(5)
+    assert max(max(iterations) for iterations in seen) == 1
+
+
+def test_ranks_with_unequal_shares_of_the_bins_checkpoint_together(client, monkeypatch):
+    def rows(rank):
+        random = numpy.random.default_rng(rank)
+        table = numpy.hstack([random.standard_normal((2000, 4)), random.integers(2, size=(2000, 4))])
+        return lightgbm.Dataset(table, table[:, 0] > 0)
+
+    for limit in (10_000, 30_000, 50_000):
+        monkeypatch.setattr(_rounds, "_CHECKPOINT_BYTES", limit)
+        arguments = client.with_deadline(20), f"model-{limit}"
+        boosters = in_threads(2, lambda rank, at=arguments: muster.lightgbm.train(*at, rank, 2, QUIET, rows(rank), 4))
+        assert len(set(map(digest, boosters))) == 1
+
+
+@pytest.mark.parametrize(
+    ("params", "rows"),
+    [
+        ({"objective": "multiclass", "num_class": 3, "num_leaves": 4, "min_gain_to_split": 20}, [999, 1000]),
+        ({**BINARY, "num_leaves": 4, "max_cat_threshold": 512}, [600, 600]),
+        ({"objective": "quantile", "num_leaves": 1024, "min_data_in_leaf": 1, "max_bin": 63}, [30_000, 30_000]),
+    ],
+    ids=["a tree with no split", "long proposals", "many leaves"],
+)
+def test_all_ranks_and_a_rerun_get_one_model(client, params, rows):
+    params = {**QUIET, **params}
+    trees = 1 if params["num_leaves"] > 4 else 30
+
+    def train(rank):
+        return muster.lightgbm.train(client, "model", rank, 2, params, shard(rank, params, rows[rank]), trees)
+
+    boosters = [*in_threads(2, train), train(1)]
+    assert len(set(map(digest, boosters))) == 1
+    leaves = {tree["num_leaves"] for tree in boosters[0].dump_model()["tree_info"]}
+    assert max(leaves) == params["num_leaves"]
+    assert (1 in leaves) == ("min_gain_to_split" in params)
 
 
 def test_ranks_that_disagree_all_fail_instead_of_waiting(client):

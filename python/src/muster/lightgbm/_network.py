@@ -13,17 +13,21 @@ from typing import Any, Callable
 
 import lightgbm
 import numpy
+from numpy.typing import NDArray
 
 from ._rounds import DivergedError, Rounds
 
 _INTS = POINTER(ctypes.c_int32)
-_REDUCE_SCATTER = CFUNCTYPE(None, c_void_p, c_int, c_int, _INTS, _INTS, c_int, c_void_p, c_int, c_void_p)
+_REDUCER = CFUNCTYPE(None, ctypes.c_char_p, c_void_p, c_int, c_int)
+_REDUCE_SCATTER = CFUNCTYPE(None, c_void_p, c_int, c_int, _INTS, _INTS, c_int, c_void_p, c_int, POINTER(_REDUCER))
 _ALLGATHER = CFUNCTYPE(None, c_void_p, c_int, _INTS, _INTS, c_int, c_void_p, c_int)
 
 #: How a proposed split begins: its feature, two counts of rows, and its gain.
 _SPLIT = struct.Struct("<i8xd")
 #: What it takes in LightGBM 4.1 and later, before four bytes for each of `max_cat_threshold` categories.
 _SPLIT_BYTES = 94
+
+_OUT_OF_STEP = "the ranks are at different steps: all must have the same features, and stop together"
 
 
 class Network:
@@ -53,21 +57,24 @@ class Network:
         finally:
             library.LGBM_NetworkFree()
 
-    def before_iteration(self) -> None:
+    def require_sound(self) -> None:
         if self.failed:
             raise InterruptedError
+
+    def before_iteration(self) -> None:
+        self.require_sound()
         self._is_iterating = True
         self._rounds.between_iterations()
 
     def _reduce_scatter(
-        self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, *__: object
+        self, source: int, size: int, width: int, starts: Any, lengths: Any, _: int, target: int, __: int, reducer: Any
     ) -> None:
         start, length = starts[self._rounds.rank], lengths[self._rounds.rank]
         total = None
         try:
-            if not self.failed and size:
-                if width != ctypes.sizeof(ctypes.c_double):
-                    raise NotImplementedError("this LightGBM's histograms are not of doubles")
+            if not self.failed and size and width != ctypes.sizeof(ctypes.c_double):
+                total = self._reduce_by(reducer[0], ctypes.string_at(source, size), width)
+            elif not self.failed and size:
                 in_place = memoryview((ctypes.c_char * size).from_address(source))
                 total = self._rounds.sum(numpy.frombuffer(in_place, numpy.float64))
                 # LightGBM writes its proposal here next, and would send what it leaves of the histogram with it.
@@ -80,6 +87,19 @@ class Network:
         else:
             ctypes.memmove(target, total.ctypes.data + start, length)
 
+    def _reduce_by(self, reducer: Any, own: bytes, width: int) -> NDArray[Any] | None:
+        """For counts and proposals of 4 KiB or more. LightGBM gathers the result next, so a replay needs none."""
+        self._histogram_at = None
+        gathered = self._rounds.gather(own, lambda _: b"")
+        if not gathered:
+            return None
+        if len(gathered) != len(own) * self._rounds.ranks:
+            raise DivergedError(_OUT_OF_STEP)
+        total = numpy.frombuffer(gathered, numpy.uint8, len(own)).copy()
+        for start in range(len(own), len(gathered), len(own)):
+            reducer(gathered[start : start + len(own)], total.ctypes.data, width, len(own))
+        return total
+
     def _allgather(self, source: int, size: int, _: Any, __: Any, ranks: int, target: int, all_size: int) -> None:
         own = ctypes.string_at(source, size) if size else b""
         is_proposal = source == self._histogram_at and size == self._proposal_bytes
@@ -90,9 +110,7 @@ class Network:
                 if is_proposal and len(gathered) == size:
                     gathered *= ranks
                 if len(gathered) != all_size:
-                    raise DivergedError(
-                        "the ranks are at different steps: all must have the same features, and stop together"
-                    )
+                    raise DivergedError(_OUT_OF_STEP)
                 ctypes.memmove(target, gathered, all_size)
                 return
         except BaseException as error:

@@ -44,7 +44,8 @@ class Rounds:
 
     def sum(self, histogram: NDArray[Any]) -> NDArray[Any] | None:
         """Returns the sum of all ranks' histograms, or None in a replay."""
-        number = self._next_round(histogram.nbytes)
+        number = self._next_round()
+        self._bytes += histogram.nbytes
         self._checksum = zlib.crc32(histogram.data, self._checksum)
         if self._replayed is None:
             try:
@@ -53,12 +54,12 @@ class Rounds:
                 if error.status is not Status.FAILED:
                     raise
                 if not self._load():
-                    raise self._not_repeated() from error
+                    raise self.not_repeated() from error
         return None
 
     def gather(self, own: bytes, shorten: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
         """Returns all ranks' bytes, joined. A replay returns what `shorten` made of them."""
-        number = self._next_round(len(own) * self.ranks)
+        number = self._next_round()
         if self._replayed is None:
             try:
                 blocks = self._gather_live(number, own)
@@ -71,7 +72,7 @@ class Rounds:
                     self._entries += _ENTRY.pack(number, len(kept)), kept
                 return b"".join(blocks)
         if self._replayed is None or number not in self._replayed:
-            raise self._not_repeated()
+            raise self.not_repeated()
         return self._replayed[number]
 
     def between_iterations(self) -> None:
@@ -85,7 +86,7 @@ class Rounds:
         """The gathering shows that every rank is past the rounds that it frees."""
         own = _CHECKSUM.pack(self._checksum)
         if self.gather(own)[self.rank * len(own) :][: len(own)] != own:
-            raise self._not_repeated()
+            raise self.not_repeated()
         if self.rank == 0:
             if self._replayed is None:
                 self._checkpoints.set(str(self._checkpoint), zlib.compress(b"".join(self._entries), 1))
@@ -95,13 +96,13 @@ class Rounds:
 
     def _begin_stretch(self) -> None:
         self._first_round = self._round
+        #: Of histograms alone. What ranks gather differs in size, and all must count alike.
         self._bytes = 0
         self._entries: list[bytes] = []
         #: What was gathered up to the next checkpoint, if that has been stored already.
         self._replayed: dict[int, bytes] | None = None
 
-    def _next_round(self, size: int) -> int:
-        self._bytes += size
+    def _next_round(self) -> int:
         self._round += 1
         return self._round - 1
 
@@ -114,7 +115,7 @@ class Rounds:
             # LightGBM sends its structures' padding, which differs from run to run.
             blocks = self._ring.total(number)
             if not isinstance(blocks, list) or len(blocks) != self.ranks:
-                raise self._not_repeated() from error
+                raise self.not_repeated() from error
             return blocks
 
     def _load(self) -> bool:
@@ -128,7 +129,7 @@ class Rounds:
                 self._replayed[number] = data[at - length : at]
         return stored is not None
 
-    def _not_repeated(self) -> DivergedError:
+    def not_repeated(self) -> DivergedError:
         return DivergedError(
             f"rank {self.rank} is not repeating an earlier run of {self._ring.name!r}: a rerun needs the same rows in "
             "the same order, and a new training needs another name or a fresh namespace"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 from collections.abc import Mapping
 from typing import Any
 
@@ -18,8 +19,10 @@ _ALIASES = {
 }
 _SAME_VALUES = {"data_parallel": "data", "+": "true", "-": "false"}
 _OWN_NETWORK = ("machines", "workers", "nodes", "machine_list_filename", "machine_list_file", "machine_list", "mlist")
+_THREADS = ("num_threads", "num_thread", "nthread", "nthreads", "n_jobs")
 #: May differ between ranks and between runs.
-_LOCAL = ("num_threads", "num_thread", "nthread", "nthreads", "n_jobs", "verbosity", "verbose")
+_LOCAL = (*_THREADS, "verbosity", "verbose")
+_SAMPLING = ("data_sample_strategy", "boosting", "boosting_type", "boost")
 
 
 def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
@@ -51,6 +54,20 @@ def for_ranks(params: Mapping[str, Any], ranks: int) -> dict[str, Any]:
     # Left to itself, LightGBM times both ways of building histograms, and they round differently.
     chosen["force_col_wise"] = _text(chosen.get("force_row_wise")) != "true"
     return chosen
+
+
+def threads(params: Mapping[str, Any]) -> int:
+    """About as many as LightGBM would take. It matters only that a rerun takes the same."""
+    given = [*(params.get(key) for key in _THREADS), os.environ.get("OMP_NUM_THREADS")]
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return next((int(str(count)) for count in given if str(count).isdecimal() and int(str(count))), cores)
+
+
+def with_threads(params: dict[str, Any], count: int) -> dict[str, Any]:
+    """GOSS samples within each thread's block of rows, and row-wise histograms are added up by those blocks."""
+    if params["force_col_wise"] and not any(_text(params.get(key)) == "goss" for key in _SAMPLING):
+        return params
+    return {**{key: value for key, value in params.items() if key not in _THREADS}, "num_threads": count}
 
 
 def verbosity(params: Mapping[str, Any]) -> bytes:

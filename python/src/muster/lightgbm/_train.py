@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-import hashlib
-import re
+import math
+import struct
 import threading
 from collections.abc import Mapping
 from concurrent.futures import Future, InvalidStateError
@@ -13,11 +13,14 @@ from typing import Any
 import lightgbm
 
 from .._client import Client
-from . import _settings
+from . import _model, _rows, _settings
 from ._network import Network
 from ._rounds import DivergedError, Rounds
 
 __all__ = ["DivergedError", "train"]
+
+#: A checksum of a rank's rows, and its number of threads.
+_FIRST_RUN = struct.Struct("<II")
 
 
 def train(
@@ -51,12 +54,9 @@ def train(
     terms["LightGBM's version"] = lightgbm.__version__
     terms["the number of features"] = getattr(train_set.data, "shape", (None,))[-1]
     _agree(rounds, _settings.shared_part(terms))
+    params = _as_in_first_run(rounds, params, train_set)
     booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
-    digest = _digest_of(booster)
-    if rounds.gather(digest) != digest * ranks:
-        raise DivergedError(
-            "the ranks have different models: all must have the same features and categories, and stop together"
-        )
+    _model.agree_on(booster, rounds)
     rounds.checkpoint()
     return booster
 
@@ -82,6 +82,16 @@ def _agree(rounds: Rounds, terms: bytes) -> None:
             raise DivergedError(f"{difference} for rank {rank}, as it first ran under this name")
 
 
+def _as_in_first_run(rounds: Rounds, params: dict[str, Any], train_set: lightgbm.Dataset) -> dict[str, Any]:
+    """Refuses other rows than this rank first ran with, and returns the parameters with that run's threads."""
+    checksum = _rows.checksum(train_set)
+    first_runs = rounds.gather(_FIRST_RUN.pack(checksum, _settings.threads(params)))
+    first_checksum, threads = _FIRST_RUN.unpack_from(first_runs, rounds.rank * _FIRST_RUN.size)
+    if checksum != first_checksum:
+        raise rounds.not_repeated()
+    return _settings.with_threads(params, threads)
+
+
 def _train_on_own_thread(
     rounds: Rounds, params: dict[str, Any], train_set: lightgbm.Dataset, iterations: int, options: dict[str, Any]
 ) -> lightgbm.Booster:
@@ -97,8 +107,12 @@ def _train_on_own_thread(
     def before_iteration(_: object) -> None:
         network.before_iteration()
 
-    before_iteration.__dict__.update(before_iteration=True)
-    options["callbacks"] = [before_iteration, *(options.get("callbacks") or ())]
+    def after_iteration(_: object) -> None:
+        network.require_sound()  # After a failure the last tree is made up, and no callback may see it.
+
+    before_iteration.__dict__.update(before_iteration=True, order=-math.inf)
+    after_iteration.__dict__.update(order=-math.inf)
+    options["callbacks"] = [before_iteration, after_iteration, *(options.get("callbacks") or ())]
 
     def run() -> None:
         try:
@@ -113,9 +127,3 @@ def _train_on_own_thread(
         return outcome.result()
     finally:
         network.failed = True
-
-
-def _digest_of(booster: lightgbm.Booster) -> bytes:
-    """Its length is that of no structure which LightGBM gathers, so a rank that is still training notices it."""
-    text = re.sub(r"(?s)\nparameters:\n.*\nend of parameters", "", booster.model_to_string())
-    return b"model" + hashlib.sha256(text.encode()).digest()
