@@ -6,12 +6,13 @@ import threading
 class Proxy:
     """Stands between clients and a node, to end TLS, lose or split replies, and cut connections."""
 
-    def __init__(self, node, tls=None):
+    def __init__(self, *nodes, tls=None):
+        """With several nodes it is a load balancer, which takes them in turn."""
         self.lose_replies = False
         self.piece_bytes = 1 << 16
         self.sent = bytearray()
         self.connections = 0
-        self._node = node.split(":")
+        self.nodes = nodes
         self._writers = []
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever)
@@ -47,7 +48,7 @@ class Proxy:
 
     async def _serve(self, from_client, to_client):
         self.connections += 1
-        from_node, to_node = await asyncio.open_connection(*self._node)
+        from_node, to_node = await asyncio.open_connection(*self.nodes[self.connections % len(self.nodes)].split(":"))
         self._writers += to_node, to_client
         await asyncio.gather(self._pump(from_client, to_node, False), self._pump(from_node, to_client, True))
 

@@ -58,7 +58,8 @@ def test_an_async_call_after_a_pause_is_not_sent_into_the_connection_that_ended(
 
     asyncio.run(pause_between_calls())
     hello_end = 4 + int.from_bytes(proxy.sent[:4], "little")
-    frame_type, _request_id, flags = proxy.sent[hello_end + 4 : hello_end + 7]
+    seen_end = hello_end + 4 + int.from_bytes(proxy.sent[hello_end : hello_end + 4], "little")
+    frame_type, _request_id, flags = proxy.sent[seen_end + 4 : seen_end + 7]
     assert (frame_type, flags & frames.RETRY) == (frames.CALL, 0)  # A retry would have to keep its old stamp.
 
 

@@ -176,7 +176,7 @@ def test_a_tls_context_verifies_the_host_and_carries_large_calls(cluster, run, t
         async with muster.AsyncClient(address, **settings) as client:
             return await asyncio.gather(*(client.value(name).get() for name in ["v", "unset"] * 2))
 
-    with Proxy(cluster.nodes[0], context) as proxy:
+    with Proxy(cluster.nodes[0], tls=context) as proxy:
         by_name = proxy.address.replace("127.0.0.1", "localhost")
         with muster.Client(by_name, **settings) as client:
             client.value("v").set(large)

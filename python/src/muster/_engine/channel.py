@@ -27,7 +27,7 @@ class Keeper(Protocol):
 
     def heard(self, channel: Channel, now: float) -> None: ...
     def welcomed(self, channel: Channel, welcome: frames.Welcome, now: float) -> None: ...
-    def told_to_move(self, channel: Channel, now: float) -> None: ...
+    def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None: ...
     def refused(self, channel: Channel, status: Status, message: str, now: float) -> None: ...
     def failed(self, channel: Channel, reason: str, now: float) -> None: ...
 
@@ -56,6 +56,12 @@ class Channel:
         self.id: GeneratedId | None = None
         #: If the address is a name, what else it lists.
         self.other_addresses: list[str] = []
+        self.reached_address = address
+        #: If the welcome names another address, this may be a load balancer's, and lead elsewhere next time.
+        self.is_indirect = False
+        self.takes_progress = False
+        #: How far the nodes' disks had got by the latest reply, in bytes that only a node reads.
+        self.progress_seen = b""
         self.welcomed_at = 0.0
         self.cluster_time = 0
         self.cluster_time_at = 0.0
@@ -160,6 +166,8 @@ class Channel:
                 request_id = reader.varint()
                 self.cluster_time, self.cluster_time_at = reader.varint(), -NEVER if self._is_doubted else now
                 sender.replied(request_id, self._read_result(reader, fits), now, len(frame))
+            elif frame_type == frames.SEEN:
+                self.progress_seen = bytes(frame[1:])
             elif frame_type == frames.PART:
                 request_id, place = reader.varint(), reader.varint()
                 sender.part_replied(request_id, place, self._read_result(reader, fits), now)
@@ -170,9 +178,12 @@ class Channel:
             elif frame_type == frames.ROOM:
                 self.has_room_for_bulk = True
             elif frame_type == frames.WELCOME:
-                keeper.welcomed(self, frames.read_welcome(reader), now)
+                welcome = frames.read_welcome(reader)
+                self.takes_progress = welcome.sender is not None
+                self.is_indirect = welcome.sender not in (None, self.address, self.reached_address)
+                keeper.welcomed(self, welcome, now)
             elif frame_type == frames.MOVE_ON:
-                keeper.told_to_move(self, now)
+                keeper.told_to_move(self, frames.read_nodes(reader) if reader.has_more() else [], now)
             elif frame_type == frames.GOODBYE:
                 status, message, _ = frames.read_result(reader, None)
                 keeper.refused(self, status, frames.clarify(message), now)

@@ -199,7 +199,7 @@ class Engine:
             self._sending_on = channel
             calls.send_all_again()
         self.held_back = False
-        if channel is not None and channel.id is not None and not home.check.asked:
+        if channel is not None and channel.id is not None and not home.check.holds_calls:
             self._send_queued(channel, channel.id, now)
             if calls.queued_bulk:
                 home.silence.call_sent(now)

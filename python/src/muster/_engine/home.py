@@ -45,6 +45,8 @@ class Home:
         self._addresses = Addresses(sender.settings)
         self._failback = Failback()
         self._foreign_welcome = ""
+        #: The latest channel to have carried calls, which knows how far the nodes' disks had got.
+        self._last_home: Channel | None = None
         #: The first node to refuse the client's credentials since it was last welcomed, and when.
         self._denied: tuple[str, float] | None = None
         self._ever_welcomed = False
@@ -72,7 +74,7 @@ class Home:
             due = now + _ATTEMPT_LIMIT
         if busy and self.current is not None:
             self.silence.expect_answer(now)
-        return min(due, self.check.maintain(now)) if self.check.asked else due
+        return min(due, self.check.maintain(busy, now)) if self.check.is_open else due
 
     def tick(self, late: bool, now: float) -> None:
         if late:
@@ -115,7 +117,9 @@ class Home:
             if fairer is not None:
                 self._open(fairer, now)
 
-    def told_to_move(self, channel: Channel, now: float) -> None:
+    def told_to_move(self, channel: Channel, nodes: list[str], now: float) -> None:
+        if nodes:
+            self._addresses.learn(channel.address, nodes)
         if channel is not self.current:
             self.failed(channel, "it is stopping or cut off", now)
         elif not self._told_to_move:
@@ -127,6 +131,9 @@ class Home:
         self.failed(channel, message, now)
         if not self._ever_welcomed and 0 < status < FIRST_UNKNOWN and status is not Status.FULL:
             self._sender.refuse_all(status, self._last_problem)
+        elif status is Status.CONFLICT:
+            self._sender.fail_all(self._last_problem)
+            self._sender.refuse_all(Status.NO_NAMESPACE, self._last_problem)
         elif status is Status.DENIED and self.current is None:
             first, since = self._denied = self._denied or (channel.address, now)
             if now >= since + _LOCKED_OUT_AFTER and not (first == channel.address and self._addresses.has_choice()):
@@ -143,9 +150,7 @@ class Home:
 
     def start_over(self) -> None:
         """Forgets its channels, whose sockets the driver has closed, and keeps what it knows of the cluster."""
-        if self.check.asked:
-            self.cluster_id = self._sender.settings.cluster_id
-        self.check.asked.clear()
+        self.check.start_over()
         self._attempts.clear()
         self.changed.clear()
         self.current = None
@@ -193,7 +198,11 @@ class Home:
         self._failback.moved(channel.address, self._needs_node(), self.silence.alarmed, now)
         self._attempts.remove(channel)
         self._leave()
-        self.current = channel
+        channel.progress_seen = self._last_home.progress_seen if self._last_home else b""
+        if channel.takes_progress:
+            # The node refuses to answer from disks that are older than the client has seen.
+            channel.send(frames.frame(frames.SEEN, channel.progress_seen))
+        self.current = self._last_home = channel
         self._quick_hedges_left = _QUICK_HEDGES if self._addresses.are_many() else 0
         self._told_to_move = False
         self._next_attempt_at = -NEVER
@@ -204,12 +213,15 @@ class Home:
         if slow:
             self._addresses.could_not_reach(slow[-1], now)
         current = self.current
-        address = self._addresses.choose(slow if current is None else [*slow, current.address], now)
-        if address is None and current is not None and current.address not in slow:
-            # A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
-            is_old = now >= current.welcomed_at + _STABLE_AFTER
-            if self.silence.alarmed or (self._told_to_move and self._addresses.learns_nodes() and is_old):
-                address = current.address
+        is_old = current is not None and now >= current.welcomed_at + _STABLE_AFTER
+        may_lead_elsewhere = current is not None and current.is_indirect and (self.silence.alarmed or is_old)
+        address = self._addresses.choose(
+            slow if current is None or may_lead_elsewhere else [*slow, current.address], now
+        )
+        # A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
+        may_do_better = self.silence.alarmed or (self._told_to_move and self._addresses.learns_nodes() and is_old)
+        if address is None and current is not None and current.address not in slow and may_do_better:
+            address = current.address
         if address is not None:
             self._open(address, now)
 

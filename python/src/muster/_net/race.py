@@ -79,6 +79,7 @@ class Race:
         self._running.remove(winner)
         others = self._untried + [contender.place for contender in self._running if contender.open]
         self.channel.other_addresses = [names.as_text(place) for place in others]
+        self.channel.reached_address = names.as_text(winner.place)
         self._driver.finish_race(self.channel, winner)
 
     def lose(self, contender: _Contender, refused: bool, report: Callable[[float], None]) -> None:
@@ -150,7 +151,9 @@ class _Contender(Channel):
                 self._race.lose(self, True, lambda now: self._real.received(first, now))
 
     def _is_ours(self, welcome: bytes) -> bool:
-        """A stale address may have gone to a node of another cluster."""
+        """A stale address may have gone to a node of another cluster, which only the check for that wants to meet."""
+        if self._real.keeper is self._home.check:
+            return True
         try:
             return self._home.cluster_id in (None, frames.read_welcome(Reader(memoryview(welcome))).cluster_id)
         except MalformedError:

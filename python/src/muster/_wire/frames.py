@@ -16,6 +16,7 @@ NO_WAIT_LIMIT = -1
 
 HELLO, WELCOME, GOODBYE, CALL, REPLY, PING, PONG, MOVE_ON = range(1, 9)
 CHAIN, ROOM_WANTED, ROOM, PART = range(10, 14)
+SEEN = 19
 #: A frame of this length or more is sent only when the node has room for it.
 BULK_BYTES = 192 << 10
 #: The kinds of identity, as they stand in the flags.
@@ -31,6 +32,8 @@ class Welcome(NamedTuple):
     cluster_time: int
     #: An even sample, which may include the node that sent it.
     nodes: list[str]
+    #: The node's own address, if it gave that.
+    sender: str | None = None
 
 
 class Result(NamedTuple):
@@ -122,7 +125,13 @@ def read_welcome(reader: Reader) -> Welcome:
     if version != VERSION:
         raise MalformedError(f"version {version}, not {VERSION}")
     cluster_id, client_id, cluster_time = reader.text(), bytes(reader.raw(16)), reader.varint()
-    return Welcome(cluster_id, client_id, cluster_time, [reader.text() for _ in range(reader.varint())])
+    return Welcome(
+        cluster_id, client_id, cluster_time, read_nodes(reader), reader.text() if reader.has_more() else None
+    )
+
+
+def read_nodes(reader: Reader) -> list[str]:
+    return [reader.text() for _ in range(reader.varint())]
 
 
 def read_result(reader: Reader, numpy: Any) -> Result:

@@ -21,6 +21,18 @@ public final class NodeFrames {
         });
     }
 
+    /** From a node that says its own address. */
+    static byte[] welcomeFrom(String sender, String clusterId, List<String> nodes) {
+        return frame(Frames.WELCOME, out -> {
+            byte[] usual = welcome(clusterId, sender.hashCode(), 0, nodes);
+            out.raw(usual, Integer.BYTES + 1, usual.length - Integer.BYTES - 1).text(sender);
+        });
+    }
+
+    static byte[] moveOn(List<String> nodes) {
+        return frame(Frames.MOVE_ON, out -> nodes.forEach(out.varint(nodes.size())::text));
+    }
+
     static byte[] reply(SeenCall call, long clusterTime, byte[] result) {
         return frame(
                 Frames.REPLY,

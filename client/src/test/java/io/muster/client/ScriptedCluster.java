@@ -33,6 +33,10 @@ final class ScriptedCluster implements Environment {
     final Set<String> down = new HashSet<>();
     final Map<String, byte[]> greetings = new HashMap<>();
     List<String> listed = List.of("a:1", "b:1", "c:1");
+
+    /** Welcomes that are given in turn, as through a load balancer. */
+    List<byte[]> backends = List.of();
+
     long answerDelayMillis;
     long wallClockOffsetMillis;
     boolean mayBlock;
@@ -46,6 +50,7 @@ final class ScriptedCluster implements Environment {
     private final Suspects suspects = new Suspects();
     private long now;
     private long order;
+    private int greetedByBackends;
 
     private record Event(long at, long order, Runnable action) {}
 
@@ -83,7 +88,8 @@ final class ScriptedCluster implements Environment {
             ByteReader in = new ByteReader(frame);
             assertThat(in.i32()).isEqualTo(in.remaining());
             switch (in.u8()) {
-                case Frames.HELLO -> answerLater(greetings.getOrDefault(address, welcome()));
+                case Frames.HELLO -> answerLater(greetings.getOrDefault(address, balanced()));
+                case Frames.SEEN -> {}
                 case Frames.PING -> {
                     pings++;
                     answerLater(NodeFrames.pong(clusterTime(), lineMoves));
@@ -115,6 +121,10 @@ final class ScriptedCluster implements Environment {
 
         long clusterTime() {
             return millis();
+        }
+
+        private byte[] balanced() {
+            return backends.isEmpty() ? welcome() : backends.get(greetedByBackends++ % backends.size());
         }
 
         private byte[] welcome() {

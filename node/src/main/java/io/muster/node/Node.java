@@ -154,7 +154,17 @@ public final class Node {
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, relays);
         home = new RelayGateway(
-                id, this::map, clock, readiness, outside.nodeThread(), ticker, router, offers, this::answerSystemCall);
+                id,
+                outside.self().address(),
+                epochs.progress(),
+                this::map,
+                clock,
+                readiness,
+                outside.nodeThread(),
+                ticker,
+                router,
+                offers,
+                this::answerSystemCall);
         Relay ownRelay = newRelay(outside.nodeThread());
         systemCalls = new SystemCalls(ownRelay, clock, outside.nodeThread());
         batchRecovery = new BatchRecovery(taskBatchers, ownRelay.taskPort(), groups::abandonedBatches);

@@ -2,18 +2,23 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.Ticker;
+import io.muster.node.identity.DiskProgress;
 import io.muster.node.relay.RelayNode;
 import io.muster.node.relay.Role;
 import io.muster.node.route.Router;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
+import io.muster.protocol.ByteReader;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What relays may read of their node from any thread, and what they must ask of its own. */
 record RelayGateway(
         int node,
+        String address,
+        DiskProgress progress,
         Supplier<ClusterMap> map,
         NodeClock clock,
         Readiness readiness,
@@ -66,6 +71,16 @@ record RelayGateway(
     @Override
     public boolean shareReplicas(int slot, int otherSlot) {
         return map.get().shareReplicas(slot, otherSlot);
+    }
+
+    @Override
+    public byte[] diskProgress() {
+        return progress.latest();
+    }
+
+    @Override
+    public BooleanSupplier wentBackFrom(ByteReader seen) {
+        return progress.wentBackFrom(seen);
     }
 
     @Override

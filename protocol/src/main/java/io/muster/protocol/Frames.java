@@ -18,7 +18,8 @@ public final class Frames {
 
     /**
      * Node: varint version, text cluster id, two i64 of a fresh client id, varint cluster time, varint count and that
-     * many texts: the addresses of an even sample of the nodes, which may include this one.
+     * many texts: the addresses of an even sample of the nodes, which may include this one. A node that takes {@link #SEEN}
+     * ends it with a text: its own address.
      */
     public static final int WELCOME = 2;
 
@@ -37,7 +38,7 @@ public final class Frames {
     /** Node: varint cluster time, and a byte that is 1 if the client's calls are in a line that is moving. */
     public static final int PONG = 7;
 
-    /** Node: empty. It is stopping or cut off, so the client should move to another node. */
+    /** Node: addresses as in a welcome, or nothing. It is stopping or cut off, so the client should move to another node. */
     public static final int MOVE_ON = 8;
 
     /** Another node, first: what follows is the protocol between nodes. */
@@ -78,6 +79,12 @@ public final class Frames {
 
     /** Node, on a shortcut: varint count and that many rising varints, where the offered ranges of slots start and end. */
     public static final int OFFER = 18;
+
+    /**
+     * Node, before replies: bytes that say how far some nodes' disks have got. Client, before its calls on a connection: the
+     * last such bytes that it got, or none. A client that sends no such frame gets none.
+     */
+    public static final int SEEN = 19;
 
     /** A welcome lists this many nodes, unless the cluster has fewer. */
     public static final int ADDRESSES_LISTED = 8;

@@ -31,6 +31,10 @@ final class Channel implements Link.Listener {
 
         default void toldToMove(Channel channel, long now) {}
 
+        default void toldOfNodes(Channel channel, List<String> nodes) {}
+
+        default void toldOfProgress(byte[] progress) {}
+
         default void onCallSent() {}
 
         /** False if the call's latest copy took another connection. */
@@ -67,6 +71,16 @@ final class Channel implements Link.Listener {
 
     /** If the address is a name, what else it lists. */
     volatile List<String> otherAddresses = List.of();
+
+    private volatile String reachedAddress = "";
+
+    /** Set by the welcome. If the node has another address, this may be a load balancer's, and lead elsewhere next time. */
+    boolean isIndirect;
+
+    private boolean takesProgress;
+
+    /** Whether it is only there to see which cluster answers, so that a name must not pass over another one. */
+    volatile boolean acceptsAnyCluster;
 
     int nodesListed;
     long welcomedAt;
@@ -125,6 +139,16 @@ final class Channel implements Link.Listener {
         send(out.toArray(), true);
     }
 
+    /** Comes before the first call. The node refuses to answer from disks that are older than the client has seen. */
+    void sendProgressSeen(byte[] progress) {
+        if (takesProgress) {
+            ByteWriter out = new ByteWriter();
+            int begun = Frames.begin(out, Frames.SEEN);
+            out.raw(progress).endSection(begun);
+            send(out.toArray(), false);
+        }
+    }
+
     void ping() {
         sendEmpty(Frames.PING);
     }
@@ -154,12 +178,13 @@ final class Channel implements Link.Listener {
 
     @Override
     public boolean accepts(String clusterId) {
-        return engine.clusterId().map(clusterId::equals).orElse(true);
+        return acceptsAnyCluster || engine.clusterId().map(clusterId::equals).orElse(true);
     }
 
     @Override
-    public void passedOver(List<String> addresses) {
-        otherAddresses = addresses;
+    public void resolved(String reached, List<String> others) {
+        reachedAddress = reached;
+        otherAddresses = others;
     }
 
     @Override
@@ -270,7 +295,8 @@ final class Channel implements Link.Listener {
             throw new MalformedException("a frame of type " + type + " is out of place");
         }
         switch (type) {
-            case Frames.WELCOME -> keeper.welcomed(this, Welcome.read(frame), now);
+            case Frames.WELCOME -> welcomed(Welcome.read(frame), now);
+            case Frames.SEEN -> keeper.toldOfProgress(frame.raw(frame.remaining()));
             case Frames.REPLY -> {
                 long requestId = frame.varint();
                 setClusterTime(frame.varint(), now);
@@ -286,13 +312,25 @@ final class Channel implements Link.Listener {
             case Frames.ROOM -> roomGranted = true;
             case Frames.ROUTES -> engine.shortcuts.use(Routes.read(frame));
             case Frames.OFFER -> keeper.offered(frame);
-            case Frames.MOVE_ON -> keeper.toldToMove(this, now);
+            case Frames.MOVE_ON -> {
+                if (frame.hasMore()) {
+                    keeper.toldOfNodes(this, Welcome.readNodes(frame));
+                }
+                keeper.toldToMove(this, now);
+            }
             case Frames.GOODBYE -> {
                 Result why = Result.read(frame);
                 keeper.refused(this, why.status(), Versions.clarify(why.message()), now);
             }
             default -> throw new MalformedException("unknown frame type " + type);
         }
+    }
+
+    private void welcomed(Welcome welcome, long now) {
+        String sender = welcome.sender();
+        takesProgress = sender != null;
+        isIndirect = sender != null && !sender.equals(address) && !sender.equals(reachedAddress);
+        keeper.welcomed(this, welcome, now);
     }
 
     private void replied(long requestId, Result result, long now) {

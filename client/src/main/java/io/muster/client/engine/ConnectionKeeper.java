@@ -49,6 +49,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     private @Nullable Channel current;
     private @Nullable String clusterId;
     private String foreignWelcome = "";
+    private byte[] progressSeen = {};
 
     /** The first node to refuse the client's credentials since it was last welcomed. */
     private @Nullable String deniedBy;
@@ -85,7 +86,7 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     boolean maySendCalls() {
-        return !check.isUnderWay();
+        return !check.holdsCalls();
     }
 
     /** For the message of a call that went unanswered. */
@@ -115,7 +116,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (busy && current != null) {
             silence.expectAnswer(now);
         }
-        return Math.min(due, check.maintain(now));
+        return Math.min(due, check.maintain(busy, now));
     }
 
     /** Calls are sent after {@link #maintain}, in the same turn. */
@@ -193,6 +194,16 @@ final class ConnectionKeeper implements Channel.Keeper {
     }
 
     @Override
+    public void toldOfNodes(Channel channel, List<String> nodes) {
+        addresses.learn(channel.address, nodes);
+    }
+
+    @Override
+    public void toldOfProgress(byte[] progress) {
+        progressSeen = progress;
+    }
+
+    @Override
     public void toldToMove(Channel channel, long now) {
         if (channel != current) {
             failed(channel, "it is stopping or cut off", now);
@@ -208,6 +219,8 @@ final class ConnectionKeeper implements Channel.Keeper {
         failed(channel, message, now);
         if (!everWelcomed && status.outcome() == Status.Outcome.DID_NOT_HAPPEN && status != Status.FULL) {
             engine.refuseAll(status, lastProblem);
+        } else if (status == Status.CONFLICT) {
+            engine.onClusterGone(lastProblem);
         } else if (status == Status.DENIED && current == null) {
             if (deniedBy == null) {
                 deniedBy = channel.address;
@@ -296,6 +309,7 @@ final class ConnectionKeeper implements Channel.Keeper {
         attempts.remove(channel);
         leave();
         current = channel;
+        channel.sendProgressSeen(progressSeen);
         toldToMove = false;
         quickHedgesLeft = addresses.areMany() ? QUICK_HEDGES : 0;
         nextAttemptAt = Long.MIN_VALUE;
@@ -314,13 +328,13 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (!attempts.isEmpty()) {
             addresses.couldNotReach(inUse.get(inUse.size() - 1), now);
         }
-        if (current != null) {
+        if (current != null && !(current.isIndirect && (silence.isAlarmed() || isSettled(current, now)))) {
             inUse.add(current.address);
         }
         String address = addresses.choose(inUse, now);
         if (address == null && current != null && !isAttempting(current.address)) {
             // A gateway may have dropped only this connection. Or the cluster has grown, as a new welcome would show.
-            boolean mayHaveGrown = toldToMove && addresses.learnsNodes() && now >= current.welcomedAt + STABLE_AFTER;
+            boolean mayHaveGrown = toldToMove && addresses.learnsNodes() && isSettled(current, now);
             address = silence.isAlarmed() || mayHaveGrown ? current.address : null;
         }
         if (address == null
@@ -332,6 +346,10 @@ final class ConnectionKeeper implements Channel.Keeper {
         if (address != null) {
             open(address, now);
         }
+    }
+
+    private static boolean isSettled(Channel channel, long now) {
+        return now >= channel.welcomedAt + STABLE_AFTER;
     }
 
     private boolean isAttempting(String address) {

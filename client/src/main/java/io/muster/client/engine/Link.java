@@ -32,8 +32,8 @@ public interface Link {
             return true;
         }
 
-        /** Comes before a welcome, from a link to a name that lists these addresses too. */
-        default void passedOver(List<String> addresses) {}
+        /** Comes before a welcome, from a link to a name: the address that it has reached, and the others that it lists. */
+        default void resolved(String reached, List<String> others) {}
 
         /** The node took bytes that had been held up, which shows that it is alive. */
         void progressed();

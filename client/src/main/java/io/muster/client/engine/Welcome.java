@@ -5,9 +5,19 @@ import io.muster.protocol.Frames;
 import io.muster.protocol.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A node's first frame. */
-record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> nodes) {
+/**
+ * A node's first frame.
+ *
+ * @param sender the node's own address, if it gave that
+ */
+record Welcome(
+        String clusterId,
+        GeneratedId id,
+        long clusterTime,
+        List<String> nodes,
+        @Nullable String sender) {
     static Welcome read(ByteReader in) {
         long version = in.varint();
         if (version != Frames.VERSION) {
@@ -16,10 +26,14 @@ record Welcome(String clusterId, GeneratedId id, long clusterTime, List<String> 
         String clusterId = in.text();
         GeneratedId id = new GeneratedId(in.i64(), in.i64());
         long clusterTime = in.varint();
+        return new Welcome(clusterId, id, clusterTime, readNodes(in), in.hasMore() ? in.text() : null);
+    }
+
+    static List<String> readNodes(ByteReader in) {
         List<String> nodes = new ArrayList<>();
         for (int left = in.count(); left > 0; left--) {
             nodes.add(in.text());
         }
-        return new Welcome(clusterId, id, clusterTime, nodes);
+        return nodes;
     }
 }

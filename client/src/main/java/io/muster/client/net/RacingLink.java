@@ -211,7 +211,7 @@ final class RacingLink implements Link {
             } else if (first.length >= TYPE_OFFSET + size) {
                 Runnable passOn = () -> listener.received(first, 0, first.length);
                 if (type == Frames.WELCOME && isOurs(new ByteReader(first, TYPE_OFFSET + 1, size - 1))) {
-                    listener.passedOver(addressesBesides(this));
+                    listener.resolved(name.at(address), addressesBesides(this));
                     win(this);
                     passOn.run();
                 } else {

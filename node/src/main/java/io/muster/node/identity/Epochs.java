@@ -54,6 +54,8 @@ public final class Epochs implements Peers.Header {
     private final PeerSearch search;
     private final Rejoin rejoin;
     private final Verdicts verdicts;
+    private final DiskProgress progress;
+    private long ownWritesTold;
     private boolean ticketHonoured;
     private long nextPartnerQueryAt;
 
@@ -87,6 +89,13 @@ public final class Epochs implements Peers.Header {
         verdicts = new Verdicts(
                 self.id(), clock, hasRunBefore, new FolderOrigin(store, contents), contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
+        progress = new DiskProgress(
+                self.id(), () -> Math.max(1, map.get().members().size()));
+        progress.onAccepted(self.id(), own.history());
+    }
+
+    public DiskProgress progress() {
+        return progress;
     }
 
     @Override
@@ -110,6 +119,7 @@ public final class Epochs implements Peers.Header {
         }
         if (peer.history != null && peer.nonce() == origin.senderNonce) {
             peer.writes = Math.max(peer.writes, writes);
+            tellClientsOf(peer, peer.history, writes);
             peers.heardFrom(node, address);
         } else if (peers.addressOf(node) == null || (peer.history == null && address.equals(peers.addressOf(node)))) {
             peers.heardFrom(node, address);
@@ -117,6 +127,16 @@ public final class Epochs implements Peers.Header {
             contacts.queryUnlessJustDone(peer, address);
         }
         return origin;
+    }
+
+    private void tellClientsOf(KnownPeer peer, DiskHistory history, long writes) {
+        if (writes > peer.writesTold) {
+            if (peer.writesTold == 0) {
+                progress.onAccepted(peer.id, history);
+            }
+            peer.writesTold = writes;
+            progress.onDurable(peer.id, history.current(), writes);
+        }
     }
 
     /** Whether the two processes have accepted each other. If not, they set about it. */
@@ -190,6 +210,10 @@ public final class Epochs implements Peers.Header {
     /** Comes first in each turn. */
     public void noticeSync() {
         if (own.isDurable()) {
+            if (own.durableWrites() != ownWritesTold) {
+                ownWritesTold = own.durableWrites();
+                progress.onDurable(self, own.epoch(), ownWritesTold);
+            }
             verifier.noticeSync();
             if (clock.now() >= nextPartnerQueryAt) {
                 queryPartners();
@@ -282,6 +306,7 @@ public final class Epochs implements Peers.Header {
         heldTickets.discardAll();
         // Cluster time is far above any count of starts, so peers that know of still later epochs are satisfied too.
         own.startOverAbove(Math.max(rejoin.highestEpoch(), clock.clusterTime()));
+        progress.onAccepted(self, own.history());
         verdicts.clear();
         nextPartnerQueryAt = 0;
     }

@@ -182,6 +182,7 @@ final class PeerVerifier {
         dismiss(peer);
         tickets.onAccepting(peer, history);
         peer.history = history;
+        peer.writesTold = 0;
         peer.aliveAt = askedAt;
         peer.acceptingWrite = watermarks.replace(peer.id, history.current());
         if (peer.challenge != null && peer.challenge.address.equals(address)) {

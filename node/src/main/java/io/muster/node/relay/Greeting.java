@@ -11,9 +11,14 @@ final class Greeting {
 
     static void write(ByteWriter out, RelayNode home, RandomGenerator random) {
         out.varint(Frames.VERSION).text(home.clusterId()).i64(random.nextLong()).i64(random.nextLong());
+        writeNodes(out.varint(home.announcedTime()), home, random);
+        out.text(home.address());
+    }
+
+    static void writeNodes(ByteWriter out, RelayNode home, RandomGenerator random) {
         List<String> addresses = home.addresses();
         int count = Math.min(Frames.ADDRESSES_LISTED, addresses.size());
-        out.varint(home.announcedTime()).varint(count);
+        out.varint(count);
         int first = count == 0 ? 0 : random.nextInt(addresses.size());
         for (int i = 0; i < count; i++) {
             out.text(addresses.get((first + i * addresses.size() / count) % addresses.size()));

@@ -1,9 +1,11 @@
 package io.muster.node.relay;
 
 import io.muster.node.wire.CallSection;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The node, as its relays see it. Any thread may call these methods. */
 public interface RelayNode {
@@ -36,6 +38,15 @@ public interface RelayNode {
     default boolean shareReplicas(int slot, int otherSlot) {
         return true;
     }
+
+    /** Where this node listens, as the cluster knows it. */
+    String address();
+
+    /** The body of a {@link Frames#SEEN}, in the same array until it changes. */
+    byte[] diskProgress();
+
+    /** Takes the body of a client's {@link Frames#SEEN}. The result says whether the cluster has lost what that client saw. */
+    BooleanSupplier wentBackFrom(ByteReader seen);
 
     /** The body of a {@link Frames#ROUTES}. */
     byte[] routes();

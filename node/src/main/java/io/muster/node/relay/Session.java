@@ -8,6 +8,7 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     /** Well within the silence after which a client leaves for another node. */
     public static final long REASSURE_EVERY_MILLIS = 200;
+
+    private static final String WENT_BACK =
+            "the cluster has gone back in time: its nodes run on older disks than this client"
+                    + " has seen, such as snapshots, so calls that were confirmed may be lost";
 
     private static final int FLUSH_BYTES = 64 << 10;
     private static final int HELD_BYTES = 256;
@@ -47,6 +52,10 @@ public final class Session {
     /** What it was last offered, if the connection is a shortcut. */
     private byte @Nullable [] offered;
 
+    /** Null unless the client keeps track of the disks' progress. */
+    private @Nullable BooleanSupplier wentBack;
+
+    private byte @Nullable [] progressTold;
     private long heardAt;
     private @Nullable ByteWriter gathered;
     private @Nullable Loan unsentBulk;
@@ -120,6 +129,8 @@ public final class Session {
                 sendFrame(Frames.ROUTES, out -> out.raw(relay.home.routes()));
             } else if (type == Frames.SHORTCUT) {
                 becomeShortcut();
+            } else if (type == Frames.SEEN) {
+                wentBack = relay.home.wentBackFrom(in);
             } else {
                 throw new MalformedException("a client cannot send a frame of type " + type);
             }
@@ -211,7 +222,9 @@ public final class Session {
 
     void reply(ClientCall call, byte[] bytes, int offset, int length) {
         answered();
-        ByteWriter out = call instanceof ClientChain chain ? withHeldReplies(chain) : buffer();
+        boolean isResult = bytes[offset] < Status.NOT_SENT.code();
+        ByteWriter out =
+                call instanceof ClientChain chain ? withHeldReplies(chain) : isResult ? bufferForResults() : buffer();
         if (offered != null && offered != relay.home.offer()) {
             writeFrame(out, Frames.OFFER, this::writeOffer); // With a reply, it costs no packet.
         }
@@ -263,7 +276,7 @@ public final class Session {
     }
 
     private ByteWriter withHeldReplies(ClientChain chain) {
-        ByteWriter out = buffer().raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
+        ByteWriter out = bufferForResults().raw(chain.heldReplies.array(), 0, chain.heldReplies.size());
         chain.heldReplies.clear();
         return out;
     }
@@ -285,6 +298,26 @@ public final class Session {
 
     private ByteWriter buffer() {
         return gathered == null ? relay.writes.borrowBuffer() : gathered;
+    }
+
+    /** A group's answer shows that the cluster serves, on the folders that this node has accepted. */
+    private ByteWriter bufferForResults() {
+        if (wentBack == null || closed) {
+            return buffer();
+        }
+        if (wentBack.getAsBoolean()) {
+            sendFrame(Frames.GOODBYE, out -> out.raw(Status.CONFLICT.result(WENT_BACK)));
+            closed = true; // The relay forgets it once the connection has ended, as it is in the middle of its replies.
+            connection.close();
+        }
+        ByteWriter out = buffer();
+        byte[] progress = relay.home.diskProgress();
+        if (progress != progressTold) {
+            progressTold = progress;
+            int begun = Frames.begin(out, Frames.SEEN);
+            out.raw(progress).endSection(begun);
+        }
+        return out;
     }
 
     /** A connection's last reply goes out at once; others wait for the end of the turn, to share a write. */
@@ -342,11 +375,17 @@ public final class Session {
         connection.onStuck();
     }
 
+    /** A client that is asleep now may find this node gone, and then has only the nodes that this word lists. */
+    void tellToMoveOnAgain() {
+        toldToMove = false;
+        tellToMoveOn();
+    }
+
     void tellToMoveOn() {
         if (role != null && !closed && !toldToMove) {
             toldToMove = true;
             flush();
-            sendFrame(Frames.MOVE_ON, _ -> {});
+            sendFrame(Frames.MOVE_ON, out -> Greeting.writeNodes(out, relay.home, relay.random));
         }
     }
 

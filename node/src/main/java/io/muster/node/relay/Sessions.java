@@ -31,7 +31,7 @@ public final class Sessions {
     /** A few at a time, since thousands of handshakes at once would hold up every call on the other nodes. */
     public void moveSomeOn() {
         for (int i = 0; i < movedAtOnce && !toMove.isEmpty(); i++) {
-            toMove.remove().tellToMoveOn();
+            toMove.remove().tellToMoveOnAgain();
         }
     }
 

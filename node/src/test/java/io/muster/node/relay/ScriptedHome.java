@@ -6,9 +6,11 @@ import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
+import io.muster.protocol.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 
 /** A node for one relay, whose clock the test moves and whose calls the test answers. */
 final class ScriptedHome implements RelayNode {
@@ -96,6 +98,21 @@ final class ScriptedHome implements RelayNode {
     @Override
     public boolean isServing() {
         return true;
+    }
+
+    @Override
+    public String address() {
+        return "node:7400";
+    }
+
+    @Override
+    public byte[] diskProgress() {
+        return new byte[0];
+    }
+
+    @Override
+    public BooleanSupplier wentBackFrom(ByteReader seen) {
+        return () -> false;
     }
 
     @Override

@@ -281,6 +281,11 @@ public final class Cluster {
         return setup;
     }
 
+    /** For a story in which the whole cluster goes back in time, so that its replicas differ from what they were. */
+    public void forgetReplicas() {
+        audit.forget();
+    }
+
     ReplicaAudit audit() {
         return audit;
     }

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Holds replicas against one another, and against their own earlier lives. */
 final class ReplicaAudit {
@@ -34,6 +35,11 @@ final class ReplicaAudit {
 
     ReplicaAudit(World world) {
         this.world = world;
+    }
+
+    void forget() {
+        Stream.of(entries, digests, firstOfTerm, answeredThrough, checkedThrough)
+                .forEach(Map::clear);
     }
 
     /** Two logs agree wherever index and term do. An entry that never left its machine may be lost, and replaced. */

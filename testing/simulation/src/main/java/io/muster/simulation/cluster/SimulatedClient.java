@@ -81,9 +81,7 @@ public final class SimulatedClient {
     /** Dies as a process does: its connection closes after what it had written. */
     public void kill() {
         process.kill();
-        if (socket != null) {
-            socket.close();
-        }
+        openSockets().forEach(ClientSocket::close);
     }
 
     /** Calls as a client with a generated id does: a read is not recorded. */

@@ -47,6 +47,19 @@ class MovingStoriesTest extends Story {
     }
 
     @Test
+    void aClientThatSleepsWhileAllItsNodesAreReplacedFindsTheNewOnes() {
+        SimulatedClient sleeper = clientOf(a);
+        assertReturns(sleeper.call(ADD), 1);
+        sleeper.process().pause();
+        replaceEveryNode();
+        untilFoundersHaveLeft();
+
+        sleeper.process().resume();
+
+        assertReturns(sleeper.call(ADD), 2);
+    }
+
+    @Test
     void aNewcomerThatLosesPowerAsItIsPromotedDoesNotCountAsALostDisk() {
         Machine newcomer = cluster.operator().join();
         within(MINUTE, cluster.operator()::isIdle);

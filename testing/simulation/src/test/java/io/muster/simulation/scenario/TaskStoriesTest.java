@@ -206,6 +206,7 @@ class TaskStoriesTest extends TaskStory {
         assertAllSucceed(together(() -> IntStream.range(0, 40)
                 .mapToObj(worker -> raw(workers.get(worker), "finish", 40, worker, worker, merging(1)))
                 .toList()));
+        world.runFor(SECOND); // The follower applies the batch after its workers have been answered.
         assertThat(timesReached(Moment.BATCH_DECIDED)).as("on two replicas").isBetween(2L, 6L);
     }
 

@@ -1,0 +1,102 @@
+"""Addresses that lead elsewhere than they seem to: to two clusters, through a load balancer, or to an earlier time."""
+
+import contextlib
+import shutil
+import signal
+import socket
+import time
+import uuid
+from pathlib import Path
+
+import pytest
+from conftest import command, eventually, fails_with, running_cluster
+from proxy import Proxy
+
+import muster
+from muster import Status
+from muster._wire import frames
+from muster._wire.primitives import text, varint
+
+
+@pytest.fixture(scope="module")
+def other(tmp_path_factory):
+    yield from running_cluster(tmp_path_factory.mktemp("other"))
+
+
+@contextlib.contextmanager
+def frozen(cluster, node):
+    cluster.signal(node, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.signal(node, signal.SIGCONT)
+
+
+def test_an_address_that_was_silent_is_asked_again_before_a_later_call(cluster, other):
+    with muster.Client([cluster.nodes[0], other.nodes[0]]) as client:
+        with frozen(other, other.nodes[0]):
+            counter = client.counter(uuid.uuid4().hex)
+            assert counter.get() == 0
+        time.sleep(2.1)  # The next question is then overdue.
+        with pytest.raises(muster.MusterError, match="two clusters"):
+            eventually(lambda: counter.get() != 0)
+
+
+def test_two_clusters_behind_one_balancer_are_refused(cluster, other):
+    with Proxy(*cluster.nodes, *other.nodes) as balancer:
+        client = muster.Client(balancer.address, nodes="only-given")
+        with client, pytest.raises(muster.MusterError, match="two clusters"):
+            eventually(lambda: client.counter("index").get() != 0)
+
+
+def test_a_pinned_client_that_is_told_to_move_on_dials_its_balancer_again(cluster, run):
+    with (
+        Proxy(*cluster.nodes) as balancer,
+        muster.Client(balancer.address, nodes="only-given", namespace=run) as client,
+    ):
+        client.counter("trees").add()
+        balancer.inject(frames.frame(frames.MOVE_ON))
+        eventually(lambda: client.counter("trees").get() and balancer.connections > 1)
+
+
+def test_a_client_that_cannot_reach_the_listed_nodes_leaves_its_node_by_way_of_its_balancer(cluster, run):
+    with Proxy(*cluster.nodes) as balancer, socket.socket() as unreachable:
+        unreachable.bind(("127.0.0.1", 0))
+        with muster.Client(balancer.address, nodes="prefer-given", namespace=run, deadline=30) as client:
+            client.counter("trees").add()
+            balancer.inject(move_on_to(f"127.0.0.1:{unreachable.getsockname()[1]}"))
+            eventually(lambda: client.counter("trees").get() and balancer.connections > 1)
+
+
+def test_a_sleeping_client_whose_nodes_have_left_goes_to_those_that_its_last_one_named(cluster, run):
+    with Proxy(cluster.nodes[0]) as first, Proxy(cluster.nodes[1]) as newcomer:
+        client = muster.Client(first.address, nodes="prefer-given", namespace=run)
+        with client:
+            client.counter("trees").add()
+            first.inject(move_on_to(newcomer.address))
+            first.nodes = ("127.0.0.1:1",)
+            eventually(lambda: client.counter("trees").get() and newcomer.connections)
+
+
+def move_on_to(address):
+    return frames.frame(frames.MOVE_ON, varint(1) + text(address))
+
+
+def test_a_client_that_has_seen_later_disks_is_refused(doomed_cluster, tmp_path):
+    """The originals of copied folders stand in for snapshots of disks, as their files keep their creation times."""
+    folder, originals = doomed_cluster.folder, tmp_path / "originals"
+    command("local", "stop", "--dir", folder)
+    shutil.copytree(folder.rename(originals), folder)
+    doomed_cluster.start()
+    with muster.Client(doomed_cluster.nodes) as witness:
+        assert witness.counter("trees").add(9) == 9
+        command("local", "stop", "--dir", folder)
+        shutil.rmtree(folder)
+        for name in originals.rename(folder).rglob("mark"):
+            Path(f"/dev/shm/muster-{name.read_text().strip()}").unlink(missing_ok=True)
+        doomed_cluster.start()
+
+        with pytest.raises(muster.MusterError, match="gone back in time"):
+            witness.counter("trees").get()
+        with fails_with(muster.DidNotHappenError, Status.NO_NAMESPACE):
+            witness.counter("trees").get()

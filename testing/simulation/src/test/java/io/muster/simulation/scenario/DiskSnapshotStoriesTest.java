@@ -1,0 +1,76 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelResult;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Most of a group's machines boot from snapshots of their whole disks, which to the nodes is a power cut. */
+class DiskSnapshotStoriesTest extends Story {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aClientThatHasSeenTheLaterStateIsRefusedByAnyNode(int nextHome) {
+        SimulatedClient witness = cluster.connect("witness", null);
+        goBackOneCallOf(witness);
+        cluster.members().stream()
+                .filter(machine -> machine.id() != nextHome)
+                .forEach(machine -> machine.hideFromClients(60 * SECOND));
+
+        CompletableFuture<Long> read = witness.muster().counter(TAG + "trees").getAsync();
+        within(30 * SECOND, read::isDone);
+
+        assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
+        assertThat(resultOf(witness.follow(witness.muster().counter("other").getAsync()))
+                        .status())
+                .isEqualTo(Status.NO_NAMESPACE);
+    }
+
+    @Test
+    @ExpectedToFail("Nothing tells the snapshots from a power cut, so a new client is served from them")
+    void aNewClientGetsNoOldAnswer() {
+        goBackOneCallOf(cluster.connect("witness", null));
+
+        CompletableFuture<Long> read =
+                cluster.connect("new", null).muster().counter(TAG + "trees").getAsync();
+        world.runFor(10 * SECOND);
+
+        assertThat(read.state() == Future.State.SUCCESS ? read.resultNow() : 2).isEqualTo(2);
+    }
+
+    @Test
+    void oneSnapshotInAPowerCutTroublesNoClient() {
+        SimulatedClient client = clientOf(b);
+        assertReturns(client.call(ADD), 1);
+        MemoryDisk.Copy snapshot = b.drive().disk().copy();
+        assertReturns(client.call(ADD), 2);
+        cluster.members().forEach(Machine::cutPower);
+        b.drive().disk().restoreSnapshot(snapshot);
+        cluster.members().forEach(Machine::start);
+
+        assertThat(resultOf(client.call(ADD))).isEqualTo(ModelResult.ok(3));
+    }
+
+    private void goBackOneCallOf(SimulatedClient client) {
+        c.cutPower();
+        assertReturns(client.call(ADD), 1);
+        List<Machine> pair = List.of(a, b);
+        List<MemoryDisk.Copy> snapshots =
+                pair.stream().map(machine -> machine.drive().disk().copy()).toList();
+        assertReturns(client.call(ADD), 2);
+        pair.forEach(Machine::cutPower);
+        pair.forEach(machine -> machine.drive().disk().restoreSnapshot(snapshots.get(machine.id())));
+        cluster.forgetReplicas();
+        cluster.members().forEach(Machine::start);
+    }
+}
