@@ -66,6 +66,13 @@ def test_a_client_follows_its_folder(secured, worker, tmp_path):
         client.ready()
 
 
+def test_a_byte_order_mark_changes_nothing(secured, worker, tmp_path):
+    for file in "ca.pem", "token":
+        (tmp_path / file).write_text((worker / file).read_text(), encoding="utf-8-sig")
+    with muster.Client(secured.nodes, credentials=tmp_path) as client:
+        assert client.counter("marked").add() == 1
+
+
 def test_a_key_given_by_mistake_is_not_quoted(secured):
     key = (secured.folder / "credentials" / "node" / "node.key").read_text()
     with pytest.raises(ValueError, match=r"^cannot read certificates from the PEM text: it holds none$"):

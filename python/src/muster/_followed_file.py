@@ -30,5 +30,5 @@ class Followed:
 
 
 def _read(path: str | os.PathLike[str]) -> str:
-    with open(path, encoding="utf-8", errors="replace") as file:
+    with open(path, encoding="utf-8-sig", errors="replace") as file:
         return file.read().strip()

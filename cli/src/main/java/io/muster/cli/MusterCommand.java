@@ -13,6 +13,7 @@ import io.muster.cli.backup.RestoreCommand;
 import io.muster.cli.backup.SalvageCommand;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Durations;
+import io.muster.cli.common.StandardText;
 import io.muster.cli.data.BarriersCommand;
 import io.muster.cli.data.CallCommand;
 import io.muster.cli.data.DeployCommand;
@@ -34,8 +35,10 @@ import java.security.GeneralSecurityException;
 import java.security.Security;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -98,8 +101,38 @@ public final class MusterCommand {
         // The JVM would go on for 30 s with the address that a pod had before it was replaced.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.exit(
-                commandLine(arguments.length == 0 ? "" : arguments[0], others).execute(arguments));
+        StandardText.writeUtf8();
+        System.exit(statusOf(others, arguments));
+    }
+
+    private static int statusOf(List<Class<?>> others, String[] arguments) {
+        Optional<String> garbled =
+                Arrays.stream(arguments).filter(StandardText::isGarbled).findFirst();
+        if (garbled.isPresent()) {
+            System.err.println("muster: the argument '" + garbled.get() + "' could not be read as UTF-8");
+            return CommandFailure.WRONG_USAGE;
+        }
+        int status =
+                commandLine(arguments.length == 0 ? "" : arguments[0], others).execute(arguments);
+        if (status == 0 && System.out.checkError()) {
+            System.err.println("muster: the command was carried out, but its output could not be written");
+            return CommandFailure.NO_ANSWER;
+        }
+        return status;
+    }
+
+    /** Beside arguments, a request for help may have been meant as one more, and the script must not take it for done. */
+    private static int execute(ParseResult parsed) {
+        int status = new CommandLine.RunLast().execute(parsed);
+        ParseResult command = parsed.asCommandLineList().getLast().getParseResult();
+        boolean onlyAsked = command.isUsageHelpRequested() || command.isVersionHelpRequested();
+        if (onlyAsked
+                && !(command.matchedPositionals().isEmpty()
+                        && command.unmatched().isEmpty())) {
+            System.err.println("muster: nothing was done, as help or the version was asked for");
+            return CommandFailure.WRONG_USAGE;
+        }
+        return status;
     }
 
     /** Reading every subcommand's options would take longer than most commands do, so a known name spares the rest. */
@@ -112,6 +145,8 @@ public final class MusterCommand {
         all.add(CommandLine.HelpCommand.class);
         (named.isEmpty() ? all : named).forEach(type -> muster.addSubcommand(new CommandLine(type)));
         return muster.setExpandAtFiles(false)
+                .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(MusterCommand::execute)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Durations::parse)
                 .registerConverter(Address.class, MusterCommand::address)

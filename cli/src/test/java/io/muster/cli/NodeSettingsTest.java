@@ -1,6 +1,7 @@
 package io.muster.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 
@@ -22,6 +25,22 @@ class NodeSettingsTest {
                 .filteredOn(option -> !option.usageHelp() && !option.versionHelp())
                 .isNotEmpty()
                 .allSatisfy(option -> assertThat(manual).contains("`" + option.longestName() + "`"));
+    }
+
+    @Test
+    void whatNobodyCanSeeInTheFileIsLeftOut(@TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("settings"), "\uFEFFzone=a \r\ndata=/srv/muster\t\r\n");
+        muster.parseArgs("node", "--config", file.toString());
+        assertThat(spec.findOption("--zone").<String>getValue()).isEqualTo("a");
+        assertThat(spec.findOption("--data").<Object>getValue()).hasToString("/srv/muster");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"zone=\"a\"", "zone=a # the old hall"})
+    void quotesAndCommentsAreNotTakenForPartOfAValue(String line, @TempDir Path folder) throws IOException {
+        Path file = Files.writeString(folder.resolve("settings"), line);
+        assertThatThrownBy(() -> muster.parseArgs("node", "--config", file.toString()))
+                .hasMessageContaining("gives 'zone' the value");
     }
 
     @Test

@@ -1,9 +1,7 @@
 package io.muster.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import io.muster.protocol.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -38,6 +36,6 @@ final class FollowedFile<T> implements Supplier<T> {
     }
 
     private static String read(Path file) throws IOException {
-        return new String(Files.readAllBytes(file), UTF_8).strip();
+        return TextFile.read(file).strip();
     }
 }

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 public record Namespace(String clusterId, String name, long generation) {
     /** Reads what {@link #token()} wrote. */
     public static Namespace parse(String token) {
-        Matcher parts = Pattern.compile("([^/]+)/(.+)/([1-9][0-9]{0,17})").matcher(token);
+        Matcher parts = Pattern.compile("(?s)([^/]+)/(.+)/([1-9][0-9]{0,17})").matcher(token);
         if (!parts.matches()) {
             throw new IllegalArgumentException("a namespace token is CLUSTER_ID/NAME/GENERATION, not " + token);
         }

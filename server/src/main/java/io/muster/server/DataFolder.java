@@ -12,16 +12,24 @@ import io.muster.storage.log.LogStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's locked and loaded folder, and the threads that write to it. */
 final class DataFolder implements AutoCloseable {
+    private static final Pattern MISCONFIGURED = Pattern.compile(
+            "Permission denied|Operation not permitted|(Not|Is) a directory|Read-only file system|File name too long");
+
     private final ExecutorService logWriter = Fatal.worker("log");
     private final ExecutorService snapshotWriter = Fatal.worker("snapshots");
     private final ExecutorService cleaner = Fatal.worker("cleaner");
@@ -44,16 +52,21 @@ final class DataFolder implements AutoCloseable {
     }
 
     /** A folder that is locked, full or failing may be usable later. */
-    private static StartFailure failure(Path path, Exception cause) {
+    static StartFailure failure(Path path, Exception cause) {
         if (cause instanceof FileSystemException || cause instanceof FileNotFoundException) {
-            return new StartFailure("cannot use " + path + " as a data folder: " + cause, isFull(cause));
+            return new StartFailure("cannot use " + path + " as a data folder: " + cause, !isMisconfigured(cause));
         }
         return new StartFailure(
                 "cannot use " + path + ": " + cause.getMessage(), !(cause instanceof UnusableFolderException));
     }
 
-    private static boolean isFull(Exception cause) {
-        return String.valueOf(cause.getMessage()).contains("No space left");
+    /** Java gives some of these no class of their own, only the system's words. */
+    private static boolean isMisconfigured(Exception cause) {
+        return cause instanceof AccessDeniedException
+                || cause instanceof FileAlreadyExistsException
+                || cause instanceof NoSuchFileException
+                || cause instanceof NotDirectoryException
+                || MISCONFIGURED.matcher(String.valueOf(cause.getMessage())).find();
     }
 
     Store store() {

@@ -22,6 +22,12 @@ public record NodeLocation(
     private static final int RESP_OFFSET = 1000;
     private static final int HTTP_OFFSET = 2000;
 
+    /** A space that nobody can see must not make another zone or machine. */
+    public NodeLocation {
+        zone = zone == null ? null : zone.strip();
+        machine = machine == null ? null : machine.strip();
+    }
+
     public static NodeLocation of(Address address, @Nullable String zone) {
         return new NodeLocation(address, null, null, zone, null);
     }

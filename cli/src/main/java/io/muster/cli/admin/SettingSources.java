@@ -1,8 +1,8 @@
 package io.muster.cli.admin;
 
+import io.muster.protocol.TextFile;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Properties;
@@ -21,15 +21,19 @@ final class SettingSources implements IDefaultValueProvider {
     /** Kubernetes and Docker set NAME_PORT to this for each service, so one called muster-http sets MUSTER_HTTP_PORT. */
     private static final Pattern SERVICE_LINK = Pattern.compile("(tcp|udp|sctp)://\\S+:\\d+");
 
+    /** Quotes and comments would become part of a zone's or a folder's name. */
+    private static final Pattern NOT_A_VALUE = Pattern.compile("^[\"']|\\s#");
+
     @Override
     public @Nullable String defaultValue(ArgSpec argument) {
         if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
             return null;
         }
         String fromEnvironment = environment(option.longestName());
-        return fromEnvironment != null
+        String value = fromEnvironment != null
                 ? fromEnvironment
                 : file(option.command()).getProperty(option.longestName().substring(2));
+        return value == null ? null : value.strip();
     }
 
     private static @Nullable String environment(String option) {
@@ -45,14 +49,21 @@ final class SettingSources implements IDefaultValueProvider {
         if (path == null) {
             return settings;
         }
-        try (Reader reader = Files.newBufferedReader(Path.of(path))) {
-            settings.load(reader);
+        try {
+            settings.load(new StringReader(TextFile.read(Path.of(path))));
         } catch (IOException | IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), "cannot read the settings file: " + e);
         }
         for (String key : settings.stringPropertyNames()) {
             if (command.findOption("--" + key) == null) {
                 throw new ParameterException(command.commandLine(), path + " has the unknown setting '" + key + "'");
+            }
+            String value = settings.getProperty(key);
+            if (NOT_A_VALUE.matcher(value).find()) {
+                throw new ParameterException(
+                        command.commandLine(),
+                        path + " gives '" + key + "' the value " + value
+                                + ": leave out quotes, and put a comment on a line of its own");
             }
         }
         return settings;

@@ -56,7 +56,12 @@ final class BackupFile {
         private final DataOutputStream out;
 
         Writer(Path file, Label label) throws IOException {
-            this.file = file.toAbsolutePath();
+            if (Files.isSymbolicLink(file) && !Files.exists(file)) {
+                throw CommandFailure.refused(file + " is a link to " + Files.readSymbolicLink(file)
+                        + ", which does not exist. If its volume is mounted, name that file instead");
+            }
+            // A rename would replace a link, and leave the file behind it old.
+            this.file = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
             partial = Files.createTempFile(
                     Objects.requireNonNull(this.file.getParent()).toRealPath(), file.getFileName() + ".", ".partial");
             partial.toFile().deleteOnExit(); // Ctrl-C skips close().

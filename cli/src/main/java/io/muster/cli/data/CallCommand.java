@@ -3,12 +3,16 @@ package io.muster.cli.data;
 import io.muster.cli.common.ClusterOptions;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Json;
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.client.Namespace;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.Limits;
+import io.muster.protocol.Status;
+import io.muster.server.monitor.Ranges;
 import io.muster.server.text.ValueText;
+import io.muster.state.core.Slots;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -148,10 +152,13 @@ public final class CallCommand implements Callable<Integer> {
     }
 
     private void print(@Nullable Object result) {
-        System.out.println(
-                json
-                        ? Json.line(Collections.singletonMap("result", ValueText.toJson(result)))
-                        : ValueText.format(result));
+        String text = json
+                ? Json.line(Collections.singletonMap("result", ValueText.toJson(result)))
+                : ValueText.format(result);
+        System.out.println(text);
+        if (System.out.checkError()) {
+            System.err.println("muster: the result was " + text); // It may be the only copy of an item.
+        }
     }
 
     /** Closing withdraws a take or an acquire. If its result comes first, that is still printed. */
@@ -183,17 +190,37 @@ public final class CallCommand implements Callable<Integer> {
         if (identity != null) {
             builder.clientName(identity.client);
         }
-        boolean endless = timeout == null && WAITS.contains(method);
+        boolean endless = timeout == null && mayWait();
         try (Muster client = endless ? builder.connect() : builder.build()) {
             closeOnInterrupt(client);
             Muster view = identity == null ? client : client.withSequence(identity.sequence);
             view = waitLimit == null ? view : view.withWaitLimit(waitLimit);
+            view = timeout == null ? view : view.withDeadline(timeout);
             if (endless) {
                 return view.await(type, name, method, arguments);
             }
             return identity == null && onlyReads()
                     ? view.read(type, name, method, arguments)
                     : view.call(type, name, method, arguments);
+        }
+    }
+
+    /** A deployed type's wait cannot be withdrawn, so one that was given up would swallow what it waits for. */
+    private boolean mayWait() {
+        if (type.startsWith("$")
+                || BuiltInTypes.all().stream().anyMatch(known -> known.name().equals(type))) {
+            return WAITS.contains(method);
+        }
+        try (Muster asker = cluster.client().deadline(DEFAULT_TIMEOUT).build()) {
+            int slot = Slots.ofName(name);
+            return DeployedType.in(new Ranges(asker).read(slot, slot + 1, "types")).stream()
+                    .anyMatch(deployed -> deployed.name().equals(type)
+                            && "waits".equals(deployed.methods().get(method)));
+        } catch (DidNotHappenException refused) {
+            if (refused.status() != Status.DENIED) {
+                throw refused;
+            }
+            return true; // A worker's token may not look at types.
         }
     }
 

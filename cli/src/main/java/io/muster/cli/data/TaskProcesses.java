@@ -1,5 +1,6 @@
 package io.muster.cli.data;
 
+import io.muster.cli.common.StandardText;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -21,6 +22,7 @@ final class TaskProcesses implements AutoCloseable {
 
     synchronized List<Process> start(List<ProcessBuilder> pipeline) throws IOException {
         requireNotStopping();
+        pipeline.forEach(StandardText::restoreLocale);
         List<Process> started = ProcessBuilder.startPipeline(pipeline);
         inTask = true;
         return started;

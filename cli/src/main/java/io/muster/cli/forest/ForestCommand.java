@@ -26,6 +26,8 @@ public final class ForestCommand implements Callable<Integer> {
     /** Frees a run's own namespace even if the command is killed. */
     private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
 
+    private static final String WHOLE = "0/1";
+
     @Mixin
     private ForestOptions options = new ForestOptions();
 
@@ -44,7 +46,7 @@ public final class ForestCommand implements Callable<Integer> {
             paramLabel = "I/N",
             description =
                     "Runs only share I, from 0, of N equal shares of --workers. Start every part with the same --namespace and other options.")
-    private String part = "0/1";
+    private String part = WHOLE;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -83,14 +85,30 @@ public final class ForestCommand implements Callable<Integer> {
         return Math.ceilDiv(total - index, parts);
     }
 
-    private static Namespace findOrCreate(Muster muster, String name) {
+    private Namespace findOrCreate(Muster muster, String name) {
         if (name.contains("/")) {
             return parseToken(name);
         }
+        Namespace created;
         try {
-            return muster.namespaces().create(name);
+            created = muster.namespaces().create(name);
         } catch (DidNotHappenException refused) {
             return muster.namespaces().find(name).orElseThrow(() -> refused);
+        }
+        if (!part.equals(WHOLE)) {
+            requireNeverDropped(muster, created);
+        }
+        return created;
+    }
+
+    /** A part that comes after its run was dropped would begin that run again, in the way of the next. */
+    private static void requireNeverDropped(Muster muster, Namespace created) {
+        try {
+            muster.read("$namespaces", "all", "resolve", created.name());
+        } catch (DidNotHappenException dropped) {
+            muster.namespaces().drop(created);
+            throw CommandFailure.refused("the namespace " + created.name() + " has been dropped, so this part is late."
+                    + " To begin another run under that name, first run `muster namespace create`");
         }
     }
 

@@ -9,14 +9,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a local cluster's folder remembers between commands.
  *
  * @param cpus lists of CPUs for taskset, which the nodes take in turn; empty if they are not pinned
  * @param nodeFlags more flags for every {@code muster node}
+ * @param earlierSizes how many nodes it had before each time that it grew, if it has
  */
-record ClusterLayout(String clusterId, int port, int nodes, List<String> cpus, List<String> nodeFlags) {
+record ClusterLayout(
+        String clusterId,
+        int port,
+        int nodes,
+        List<String> cpus,
+        List<String> nodeFlags,
+        @Nullable List<Integer> earlierSizes) {
     private static final String FILE = "cluster.json";
 
     ClusterLayout {
@@ -52,11 +61,20 @@ record ClusterLayout(String clusterId, int port, int nodes, List<String> cpus, L
     }
 
     ClusterLayout withNodes(int count) {
-        return new ClusterLayout(clusterId, port, count, cpus, nodeFlags);
+        return new ClusterLayout(clusterId, port, count, cpus, nodeFlags, sizes().toList());
+    }
+
+    /** How many nodes shared the machine when this one was made. It keeps that heap, as its data may need it. */
+    int sizeWhenMade(int index) {
+        return sizes().filter(size -> index < size).findFirst().orElse(nodes);
+    }
+
+    private Stream<Integer> sizes() {
+        return Stream.concat(Stream.ofNullable(earlierSizes).flatMap(List::stream), Stream.of(nodes));
     }
 
     ClusterLayout withCpus(List<String> lists) {
-        return new ClusterLayout(clusterId, port, nodes, lists, nodeFlags);
+        return new ClusterLayout(clusterId, port, nodes, lists, nodeFlags, earlierSizes);
     }
 
     Address addressOf(int index) {

@@ -29,6 +29,10 @@ public final class JvmFlags {
     private JvmFlags() {}
 
     public static List<String> forOneOf(int nodes, boolean pinnedToCpus) throws IOException {
+        return forOneOf(nodes, nodes, pinnedToCpus);
+    }
+
+    static List<String> forOneOf(int nodes, int sharingMemory, boolean pinnedToCpus) throws IOException {
         List<String> flags = new ArrayList<>();
         try (InputStream file = Objects.requireNonNull(JvmFlags.class.getResourceAsStream("/node-jvm.options"))) {
             new String(file.readAllBytes(), UTF_8)
@@ -38,7 +42,7 @@ public final class JvmFlags {
         }
         long memoryMib =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
-        int heapMib = Math.clamp(memoryMib / HEAPS_PER_MACHINE / nodes, MIN_HEAP_MIB, MAX_HEAP_MIB);
+        int heapMib = Math.clamp(memoryMib / HEAPS_PER_MACHINE / sharingMemory, MIN_HEAP_MIB, MAX_HEAP_MIB);
         // Unlike -Xmx and -Xms, shares give way to a size in MUSTER_JAVA_OPTS, instead of contradicting it.
         double heapPercent = Math.min(100, 100.0 * heapMib / memoryMib);
         flags.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%f", heapPercent));

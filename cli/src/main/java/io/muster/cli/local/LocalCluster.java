@@ -71,7 +71,7 @@ public final class LocalCluster implements AutoCloseable {
             throws IOException {
         String id = "local-"
                 + HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextInt());
-        ClusterLayout layout = new ClusterLayout(id, port, nodes, cpus, nodeFlags);
+        ClusterLayout layout = new ClusterLayout(id, port, nodes, cpus, nodeFlags, List.of());
         LocalCluster cluster =
                 new LocalCluster(Files.createDirectories(directory).toRealPath(), layout);
         cluster.found();

@@ -121,7 +121,7 @@ public final class NodeProcess {
         flags.addAll(layout.nodeFlags());
         List<String> cpus = layout.cpus();
         List<String> pinning = cpus.isEmpty() ? List.of() : List.of("taskset", "-c", cpus.get(index % cpus.size()));
-        return launch(pinning, JvmFlags.forOneOf(layout.nodes(), !cpus.isEmpty()), flags);
+        return launch(pinning, JvmFlags.forOneOf(layout.nodes(), layout.sizeWhenMade(index), !cpus.isEmpty()), flags);
     }
 
     private Process launch(List<String> pinning, List<String> jvmFlags, List<String> nodeFlags) throws IOException {

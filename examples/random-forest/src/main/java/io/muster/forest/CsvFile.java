@@ -14,9 +14,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -38,6 +41,10 @@ public final class CsvFile {
     private final Table table = new Table(new ArrayList<>(), new ArrayList<>());
     private final List<BigDecimal[]> features = new ArrayList<>();
     private final List<Long> lines = new ArrayList<>();
+    private final List<Width> widths = new ArrayList<>();
+
+    /** A row's number of cells, and that without the empty ones at its end. */
+    private record Width(int cells, int filled) {}
 
     private CsvFile(List<String> header, String label, List<String> ignored) {
         this.header = header;
@@ -130,6 +137,7 @@ public final class CsvFile {
                     .iterator();
             CsvFile csv = new CsvFile(rows.next(), label, ignored);
             rows.forEachRemaining(cells -> csv.add(cells, parser.getCurrentLineNumber()));
+            csv.requireAlignedRows();
             csv.convertFeatures();
             return csv;
         }
@@ -156,8 +164,7 @@ public final class CsvFile {
             return;
         }
         if (cells.size() < cellsNeeded || cells.stream().skip(header.size()).anyMatch(cell -> !cell.isEmpty())) {
-            throw new IllegalArgumentException(
-                    "line " + line + " has " + cells.size() + " cells, but the header has " + header.size());
+            throw misaligned(line, cells.size(), "the header has " + header.size());
         }
         if (cells.get(labelColumn).isEmpty()) {
             throw new IllegalArgumentException("line " + line + " has no label: fill it in or remove the line");
@@ -167,6 +174,39 @@ public final class CsvFile {
                 .toArray(BigDecimal[]::new));
         table.labels().add(cells.get(labelColumn));
         lines.add(line);
+        widths.add(new Width(cells.size(), filled(cells)));
+    }
+
+    /** If the last column may be empty, a row with a decimal comma or a missing cell can still fill the others. */
+    private void requireAlignedRows() {
+        if (cellsNeeded == header.size() || widths.isEmpty()) {
+            return;
+        }
+        Map<Integer, Long> rowsByCells =
+                widths.stream().collect(Collectors.groupingBy(Width::cells, TreeMap::new, Collectors.counting()));
+        int usual = Collections.max(rowsByCells.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+        for (int row = 0; row < widths.size(); row++) {
+            Width width = widths.get(row);
+            boolean differsOnlyInMargin = Math.min(width.cells, usual) >= filled(header) && width.filled <= usual;
+            if (width.cells > header.size()) {
+                throw misaligned(lines.get(row), width.cells, "the header has " + header.size());
+            } else if (width.cells != usual && !differsOnlyInMargin) {
+                throw misaligned(lines.get(row), width.cells, "most lines have " + usual);
+            }
+        }
+    }
+
+    private static int filled(List<String> cells) {
+        return 1
+                + IntStream.range(0, cells.size())
+                        .filter(i -> !cells.get(i).isEmpty())
+                        .max()
+                        .orElse(-1);
+    }
+
+    private static IllegalArgumentException misaligned(long line, int cells, String but) {
+        return new IllegalArgumentException("line " + line + " has " + cells + " cells, but " + but);
     }
 
     /** Trees use only the order of a feature's values, so their ranks stand in where doubles could make them equal. */

@@ -100,6 +100,19 @@ class CsvFileTest {
                 .hasMessageContaining("does not exist");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a,b,kind,Note\n1,2,x,\n3,5,4,y,\n5,6,x,\n",
+                "a,b,kind,\n1,2,x,\n3,5,4,y,\n5,6,x,\n",
+                "a,b,kind,\n1,2,x\n3,5,4,y\n5,6,x\n",
+                "a,b,kind,Note\n1,2,x\n3,5,4,y\n5,6,x\n",
+                "a,b,kind,Note\n1,2,0,7\n4,1,8\n5,6,0,9\n"
+            })
+    void aShiftedRowIsRefusedThoughTheLastColumnIsNotRead(String text) {
+        assertThatThrownBy(() -> read(text)).hasMessageContainingAll("line 3 has", "cells");
+    }
+
     private Table read(String text) throws IOException {
         return read(text, text.contains("Note") ? List.of("note") : List.of());
     }

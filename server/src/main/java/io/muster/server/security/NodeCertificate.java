@@ -11,6 +11,7 @@ import java.security.cert.CertPathValidator;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
@@ -90,6 +91,10 @@ record NodeCertificate(PrivateKey key, List<X509Certificate> chain, List<X509Cer
             CertPathValidator.getInstance("PKIX")
                     .validate(CertificateFactory.getInstance("X.509").generateCertPath(chain), trust);
         } catch (CertPathValidatorException e) {
+            if (e.getReason() == CertPathValidatorException.BasicReason.NOT_YET_VALID) {
+                throw new CertificateNotYetValidException(
+                        FILE + " is not valid yet by this machine's clock, which says " + Instant.now());
+            }
             throw new CertificateException(
                     Credentials.AUTHORITY_FILE + " does not vouch for " + FILE + ": " + e.getMessage(), e);
         }

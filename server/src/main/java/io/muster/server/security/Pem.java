@@ -1,9 +1,13 @@
 package io.muster.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.muster.protocol.TextFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringReader;
 import java.io.StringWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -22,7 +26,7 @@ final class Pem {
     private Pem() {}
 
     static List<X509Certificate> readCertificates(Path file) throws IOException, GeneralSecurityException {
-        try (InputStream in = Files.newInputStream(file)) {
+        try (InputStream in = new ByteArrayInputStream(TextFile.read(file).getBytes(UTF_8))) {
             List<X509Certificate> certificates =
                     CertificateFactory.getInstance("X.509").generateCertificates(in).stream()
                             .map(X509Certificate.class::cast)
@@ -37,7 +41,7 @@ final class Pem {
     }
 
     static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+        try (PEMParser parser = new PEMParser(new StringReader(TextFile.read(file)))) {
             if (parser.readObject() instanceof PrivateKeyInfo key) {
                 return new JcaPEMKeyConverter().getPrivateKey(key);
             }

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateNotYetValidException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -64,7 +65,9 @@ public final class TlsSecurity implements Security {
             var _ = POLLER.scheduleWithFixedDelay(security::poll, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
             return security;
         } catch (GeneralSecurityException e) {
-            throw new StartFailure("cannot use the credentials in " + folder + ": " + e.getMessage());
+            throw new StartFailure(
+                    "cannot use the credentials in " + folder + ": " + e.getMessage(),
+                    e instanceof CertificateNotYetValidException);
         } catch (IOException e) {
             throw new StartFailure("cannot read a node's credentials from " + folder + ": " + e);
         }

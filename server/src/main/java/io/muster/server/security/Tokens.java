@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.client.Namespace;
 import io.muster.client.RunToken;
+import io.muster.protocol.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
@@ -24,7 +24,6 @@ final class Tokens {
     private static final int RANDOM_BYTES = 32;
     private static final int MIN_LENGTH = 16;
     private static final int MAX_LENGTH = 1000;
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
     private static final Pattern COMMENT = Pattern.compile("(^|\\s+)(#|//|;).*", Pattern.DOTALL);
 
     /** Base64 may start with a sign. Prose, rulers, headings and comments in other styles do not match. */
@@ -56,7 +55,7 @@ final class Tokens {
      * @param inUse what the file held before, if it has changed under a running node and so may be half written
      */
     static Tokens read(Path file, @Nullable Tokens inUse) throws IOException, GeneralSecurityException {
-        String text = Files.readString(file).replace(BYTE_ORDER_MARK, "");
+        String text = TextFile.read(file);
         Path realPath = file.toRealPath();
         List<String> lines = text.lines().toList();
         List<String> tokens = new ArrayList<>();

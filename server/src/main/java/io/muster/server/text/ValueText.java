@@ -1,17 +1,21 @@
 package io.muster.server.text;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import io.muster.protocol.NdArray;
 import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,9 +27,10 @@ public final class ValueText {
     private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
     private static final Pattern NUMBER =
             Pattern.compile("[-+]?((\\d++\\.?\\d*+|\\.\\d++)([eE][-+]?\\d++)?|Infinity)|NaN");
+    private static final Pattern NOT_ZERO = Pattern.compile("[-+0.]*+[1-9]");
     private static final Pattern COMMA = Pattern.compile(",");
     private static final String BYTES_PREFIX = "base64:";
-    private static final String SPARSE_PREFIX = "sparse:";
+    static final String SPARSE_PREFIX = "sparse:";
 
     /** Only these take an array's short form. For any other method, it could be meant as text. */
     private static final Set<String> TAKING_NUMBERS =
@@ -33,6 +38,16 @@ public final class ValueText {
 
     /** A number takes many times its digits while it is parsed. */
     private static final int MAX_LISTED_ELEMENTS = 2 << 20;
+
+    /** It reads numbers as bare ones are read. */
+    private static final ObjectMapper JSON = JsonText.MAPPER
+            .copy()
+            .registerModule(new SimpleModule().addDeserializer(Number.class, new JsonDeserializer<>() {
+                @Override
+                public Number deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+                    return number(parser.getText());
+                }
+            }));
 
     private ValueText() {}
 
@@ -71,7 +86,9 @@ public final class ValueText {
     /** Splits the text anew for each pass, since millions of parts would not fit the heap together. */
     private static Object vectorOrText(String text) {
         Supplier<Stream<String>> parts = () -> COMMA.splitAsStream(text);
-        long count = parts.get().allMatch(ValueText::isNumber) ? parts.get().count() : 0;
+        long count = !text.endsWith(",") && parts.get().allMatch(ValueText::isNumber)
+                ? parts.get().count()
+                : 0;
         if (count > MAX_LISTED_ELEMENTS) {
             throw new IllegalArgumentException("a vector in text has at most " + MAX_LISTED_ELEMENTS + " elements");
         }
@@ -103,40 +120,35 @@ public final class ValueText {
         };
     }
 
-    /** The value as it is to be written in JSON, in which an array's type and shape would otherwise be lost. */
+    /** The value as it is to be written in JSON, with tags for the kinds that JSON lacks. */
     public static @Nullable Object toJson(@Nullable Object value) {
-        return switch (value) {
-            case null -> null;
-            case long[] _, double[] _ -> value;
-            case List<?> list -> list.stream().map(ValueText::toJson).toList();
-            case Map<?, ?> map -> mapItems(map, ValueText::toJson);
-            default -> NdArray.isArray(value) ? ArrayText.toJson(NdArray.from(value)) : value;
-        };
+        return TaggedJson.write(value);
     }
 
     static boolean isNumber(String text) {
         return NUMBER.matcher(text).matches();
     }
 
-    private static Map<Object, @Nullable Object> mapItems(Map<?, ?> map, UnaryOperator<@Nullable Object> convert) {
-        Map<Object, @Nullable Object> converted = new LinkedHashMap<>();
-        map.forEach((key, item) -> converted.put(key, convert.apply(item)));
-        return converted;
-    }
-
     /** A map's key and the reason for an abort are text even if they look like something else. */
     private static boolean isAlwaysText(String type, String method, String firstWord) {
         return switch (type + " " + method) {
             case "map merge-all" -> false;
-            case "map page" -> !firstWord.equals("null");
+            case "map page", "map keys" -> !firstWord.equals("null") && !firstWord.equals("\"null\"");
             case "barrier abort", "tasks abort", "allreduce abort" -> true;
             default -> type.equals("map");
         };
     }
 
-    private static Number number(String text) {
+    static Number number(String text) {
         if (!INTEGER.matcher(text).matches()) {
-            return Double.valueOf(text);
+            double number = Double.parseDouble(text);
+            if (Double.isInfinite(number)
+                    ? !text.endsWith("Infinity")
+                    : number == 0 && NOT_ZERO.matcher(text).lookingAt()) {
+                throw new IllegalArgumentException(
+                        text + " is out of a double's range (as text, write it in JSON's quotes)");
+            }
+            return number;
         }
         try {
             return Long.valueOf(text);
@@ -145,13 +157,13 @@ public final class ValueText {
         }
     }
 
-    private static Object vector(Supplier<Stream<Number>> numbers) {
+    static Object vector(Supplier<Stream<Number>> numbers) {
         return numbers.get().allMatch(Long.class::isInstance)
                 ? numbers.get().mapToLong(Number::longValue).toArray()
                 : numbers.get().mapToDouble(Number::doubleValue).toArray();
     }
 
-    private static Object sparse(String text) {
+    static Object sparse(String text) {
         String[] parts = text.split("[:,=]", -1);
         if (parts.length % 2 == 0 || !Arrays.stream(parts).allMatch(NUMBER.asMatchPredicate())) {
             throw new IllegalArgumentException("a sparse vector is written sparse:LENGTH:INDEX=VALUE,INDEX=VALUE");
@@ -169,21 +181,10 @@ public final class ValueText {
 
     private static @Nullable Object json(String text) {
         try {
-            return withVectors(JsonText.MAPPER.readValue(text, Object.class));
+            return TaggedJson.read(JSON.readValue(text, Object.class));
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("an argument is not valid JSON: " + e.getOriginalMessage(), e);
         }
-    }
-
-    private static @Nullable Object withVectors(@Nullable Object parsed) {
-        if (parsed instanceof Map<?, ?> map) {
-            return ArrayText.isArray(map) ? ArrayText.parse(map) : mapItems(map, ValueText::withVectors);
-        } else if (parsed instanceof List<?> list) {
-            return !list.isEmpty() && list.stream().allMatch(Number.class::isInstance)
-                    ? vector(() -> list.stream().map(Number.class::cast))
-                    : list.stream().map(ValueText::withVectors).toList();
-        }
-        return parsed;
     }
 
     private static String formatSparse(int length, int[] indices, List<?> values) {

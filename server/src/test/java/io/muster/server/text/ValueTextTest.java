@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.muster.protocol.Limits;
+import io.muster.protocol.NdArray;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,12 @@ class ValueTextTest {
                     root                | String
                     a,b                 | String
                     1,x                 | String
+                    5,                  | String
+                    1,2,,               | String
+                    -0.0                | Double
+                    -Infinity           | Double
+                    [{"$bytes":"YWI="},"YWI=",{"$double":"NaN"},"NaN",{"$sparse":"5:1=2.0"}] | ListN
+                    {"$map":{"$bytes":"a"}} | LinkedHashMap
                     base64:AAEC         | byte[]
                     sparse:9:1=5,7=-2   | SparseLongs
                     sparse:9:1=0.5      | SparseDoubles
@@ -51,8 +58,22 @@ class ValueTextTest {
                 .isGreaterThan(400L << 20);
         assertThat(ValueText.heapBytesToParse("1,".repeat(8_000_000))).isLessThan(64L << 20);
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> ValueText.parse("1,".repeat(Limits.MAX_VECTOR_LENGTH + 1)))
+                .isThrownBy(() -> ValueText.parse("1,".repeat(Limits.MAX_VECTOR_LENGTH) + "1"))
                 .withMessageContaining("at most");
+    }
+
+    @Test
+    void jsonKeepsAVectorThatIsNotFinite() {
+        double[] vector = {1, Double.POSITIVE_INFINITY};
+        assertThat(ValueText.parse(JsonText.line(ValueText.toJson(vector)))).isEqualTo(NdArray.from(vector));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"page", "keys"})
+    void nullBeginsAListOfKeysAndInQuotesIsAKey(String method) {
+        assertThat(ValueText.parseArgument("map", method, 0, "null")).isNull();
+        assertThat(ValueText.parseArgument("map", method, 0, "\"null\"")).isEqualTo("null");
+        assertThat(ValueText.parseArgument("map", method, 0, "7")).isEqualTo("7");
     }
 
     @Test
@@ -68,6 +89,13 @@ class ValueTextTest {
             strings = {
                 "9223372036854775808",
                 "1,9223372036854775808",
+                "12e4567",
+                "1e-999",
+                "1,1e999",
+                "[1e999]",
+                "{\"a\":-0.1e-999}",
+                "sparse:3:1=1e999",
+                "{\"$bytes\":7}",
                 "{\"a\":",
                 "[1] 2",
                 "base64:!",

@@ -60,7 +60,7 @@ class CommandsIT {
         try (Shell.Started first = shell.start("call allreduce ring allgather --parties 2 0 0 base64:AQI=")) {
             assertThat(shell.run("call allreduce ring allgather --parties 2 1 0 1,2")
                             .succeeds())
-                    .isEqualTo("[\"AQI=\",[1,2]]")
+                    .isEqualTo("[{\"$bytes\":\"AQI=\"},[1,2]]")
                     .isEqualTo(first.finish().succeeds());
         }
         try (Shell.Started receiver = shell.start("call allreduce ring broadcast --parties 2 0 1 1")) {

@@ -1,0 +1,12 @@
+# An argument that began with -h or -V made no call, and exited with 0
+
+**Found by** the independent test of a newcomer's work.
+
+**How it showed.** `muster call queue jobs put -hQ3xk9` printed the help, and the script took the item for stored.
+
+**Cause.** Picocli reads `-hQ3` as the options `-h`, `-Q` and `-3`, and checks nothing once help is asked for.
+
+**Fix.** No command clusters short options, so such a word is an argument of `call` and wrong usage elsewhere. Help or the version beside any
+other argument exits with 2, since a bare `-h` could also be a script's data.
+
+**Tests.** `ShellScriptsIT.aWordThatBeginsLikeAnOptionIsStored` and `aCommandThatDidNothingDoesNotSucceed`.

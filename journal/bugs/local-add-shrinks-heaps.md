@@ -1,0 +1,10 @@
+# After `local add`, a filled node had too small a heap to start
+
+**Found by** the independent test of other testers' leads.
+
+**Cause.** Each start shared the machine's memory among the nodes that the cluster had by then.
+
+**Fix.** The layout remembers the cluster's earlier sizes, and a node keeps the share that it was made with. **Cost:** after `add`, the largest
+heaps together can pass half of the machine.
+
+**Test.** `ClusterLayoutTest`.
