@@ -6,7 +6,7 @@
 
 **Cause.** Picocli reads `-hQ3` as the options `-h`, `-Q` and `-3`, and checks nothing once help is asked for.
 
-**Fix.** No command clusters short options, so such a word is an argument of `call` and wrong usage elsewhere. Help or the version beside any
-other argument exits with 2, since a bare `-h` could also be a script's data.
+**Fix.** No command clusters short options, and `call` has none, so such a word is an argument there and wrong usage elsewhere. Help or the
+version beside any other argument exits with 2, since `--help` could also be a script's data.
 
 **Tests.** `ShellScriptsIT.aWordThatBeginsLikeAnOptionIsStored` and `aCommandThatDidNothingDoesNotSucceed`.

@@ -126,9 +126,10 @@ public final class MusterCommand {
         int status = new CommandLine.RunLast().execute(parsed);
         ParseResult command = parsed.asCommandLineList().getLast().getParseResult();
         boolean onlyAsked = command.isUsageHelpRequested() || command.isVersionHelpRequested();
-        if (onlyAsked
-                && !(command.matchedPositionals().isEmpty()
-                        && command.unmatched().isEmpty())) {
+        boolean hasData = !command.unmatched().isEmpty()
+                || command.matchedPositionals().stream()
+                        .anyMatch(word -> !word.type().isEnum());
+        if (onlyAsked && hasData) {
             System.err.println("muster: nothing was done, as help or the version was asked for");
             return CommandFailure.WRONG_USAGE;
         }
@@ -144,6 +145,10 @@ public final class MusterCommand {
                 all.stream().filter(type -> nameOf(type).equals(firstWord)).toList();
         all.add(CommandLine.HelpCommand.class);
         (named.isEmpty() ? all : named).forEach(type -> muster.addSubcommand(new CommandLine(type)));
+        CommandLine call = muster.getSubcommands().get(nameOf(CallCommand.class));
+        if (call != null) {
+            CallCommand.takeWordsWithADash(call.getCommandSpec());
+        }
         return muster.setExpandAtFiles(false)
                 .setPosixClusteredShortOptionsAllowed(false)
                 .setExecutionStrategy(MusterCommand::execute)

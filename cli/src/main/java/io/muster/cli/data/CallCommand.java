@@ -28,16 +28,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "call",
         description = "Calls a method of an object, exactly once, and prints the result.",
-        modelTransformer = CallCommand.NegativeVectors.class,
         footerHeading = "%nTypes and their methods (every type also has delete):%n",
         footer = {
             "  counter    get, set, add, get-and-add, compare-and-set, claim",
@@ -130,12 +129,17 @@ public final class CallCommand implements Callable<Integer> {
         private long sequence;
     }
 
-    /** Keeps {@code -1,2} from being taken for an option. */
-    static final class NegativeVectors implements IModelTransformer {
-        @Override
-        public CommandSpec transform(CommandSpec spec) {
-            spec.parser().unmatchedOptionsArePositionalParams(true);
-            return spec;
+    /** Keeps {@code -1,2} and {@code -hQ3} from being taken for options. It must follow the inheritance of those. */
+    public static void takeWordsWithADash(CommandSpec spec) {
+        spec.parser().unmatchedOptionsArePositionalParams(true);
+        for (String longName : List.of("--help", "--version")) {
+            OptionSpec option = spec.findOption(longName);
+            spec.remove(option);
+            spec.addOption(OptionSpec.builder(longName)
+                    .usageHelp(option.usageHelp())
+                    .versionHelp(option.versionHelp())
+                    .description(option.description())
+                    .build());
         }
     }
 

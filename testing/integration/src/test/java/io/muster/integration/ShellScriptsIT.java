@@ -59,7 +59,7 @@ class ShellScriptsIT {
         assertThat(underCron("""
                         muster call --client 北京-1 --seq 1 counter indices get-and-add 1
                         muster call --client 上海-1 --seq 1 counter indices get-and-add 1
-                        muster tasks cities --count 1 -- sh -c 'echo map cities set "$0" "${LC_ALL:-unset}"' Genève
+                        muster tasks visits --count 1 -- sh -c 'echo map cities set "$0" "${LC_ALL:-unset}"' Genève
                         muster call map cities all
                         """).lines()).containsExactly("0", "1", "{\"Genève\":\"unset\"}");
     }
@@ -73,14 +73,15 @@ class ShellScriptsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-hQ3xk9", "-VZt0_w"})
+    @ValueSource(strings = {"-hQ3xk9", "-VZt0_w", "-h"})
     void aWordThatBeginsLikeAnOptionIsStored(String word) throws Exception {
         shell.run("call value word set", word).succeeds();
         assertThat(muster.read("value", "word", "get")).isEqualTo(word);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"call queue words put -h", "call queue words put --version", "namespace create -hQ3xk9"})
+    @ValueSource(
+            strings = {"call queue words put --help", "call queue words put --version", "namespace create -hQ3xk9"})
     void aCommandThatDidNothingDoesNotSucceed(String line) throws Exception {
         assertThat(shell.run(line).status()).isEqualTo(2);
     }
