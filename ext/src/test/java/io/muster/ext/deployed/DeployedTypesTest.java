@@ -30,7 +30,10 @@ import org.junit.jupiter.api.Test;
 /** Deployed types in one group, with a program that stands in for a jar. */
 class DeployedTypesTest {
     private static final Map<String, ?> METHODS = Map.of(
-            "pot", Map.of("add", "changes", "dice", "changes", "swell", "changes", "take", "waits", "get", "reads"));
+            "pot",
+            Map.of(
+                    "add", "changes", "dice", "changes", "swell", "changes", "take", "waits", "watch", "waits", "get",
+                    "reads"));
 
     private long rolls;
     private final GroupStates states =
@@ -139,6 +142,21 @@ class DeployedTypesTest {
         assertThat(primary.state.view().objectCount()).isZero();
         assertThat(call(Caller.generated(1, 2).limit(0).call("pot", "p", "add", 1)))
                 .isEqualTo(1L);
+    }
+
+    @Test
+    void theResultOfAWaitSaysIfItChangedNothing() {
+        deploy(1);
+        call(Caller.generated(1, 1).call("pot", "p", "add", 1));
+        long watch = primary.send(Caller.generated(1, 2).call("pot", "p", "watch"));
+        long take = primary.send(Caller.generated(1, 3).call("pot", "p", "take"));
+        settle(1);
+
+        assertThat(primary.inbox.results.get(watch))
+                .startsWith(Values.result(1))
+                .endsWith((byte) Values.TRUE)
+                .hasSize(Values.result(1).length + 1);
+        assertThat(primary.inbox.results.get(take)).isEqualTo(Values.result(0));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.combine.ArrivalCalls;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.status.PathEvent;
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
@@ -101,6 +102,10 @@ final class CallRunner {
 
     /** Passes the call on, or refuses it. */
     void begin(ClientCall call) {
+        begin(call, false);
+    }
+
+    private void begin(ClientCall call, boolean isClaimed) {
         Session session = call.session();
         byte[] refusal;
         try {
@@ -111,7 +116,12 @@ final class CallRunner {
             call.slot = -1;
             refusal = Status.MALFORMED.result(String.valueOf(e.getMessage()));
         }
-        if (refusal == null) {
+        if (refusal == null
+                && !isClaimed
+                && NumberClaims.areNeededFor(view)
+                && !session.role().isNode()) {
+            claim(call);
+        } else if (refusal == null) {
             passOn(call, session);
         } else if (Status.of(refusal[0]) != Status.FULL || !holdsRefusal(call, refusal)) {
             if (!home.isServing() && call.slot >= 0) {
@@ -181,6 +191,28 @@ final class CallRunner {
         Session session = call.session();
         pending.remove(call);
         handedBack.onAnswered(session);
+    }
+
+    /** Only a conflict stops the call. Where there is no room for a claim, the call may be what makes some. */
+    private void claim(ClientCall call) {
+        ByteWriter claim = NumberClaims.claimOf(view);
+        pending.tag(call, false);
+        long tag = call.tag;
+        call.leaseHolder = 0;
+        call.keep();
+        call.stayHome(home.nowMillis());
+        pending.charge(call, call.share);
+        relay.tasks.call(claim, () -> relay.tasks.moveOn(tag), result -> {
+            if (!(pending.find(tag) instanceof ClientCall held)) {
+                return;
+            }
+            if (Status.of(result[0]) == Status.CONFLICT) {
+                byte[] conflict = NumberClaims.conflictOf(new CallView().wrap(held.bytes, held.offset, held.length));
+                end(held, conflict, 0, conflict.length);
+            } else {
+                begin(held, true);
+            }
+        });
     }
 
     private void onResult(ClientCall call, Status status, byte[] bytes, int offset, int length) {

@@ -106,7 +106,7 @@ public final class Floors {
 
     long savedFloor(long generation, byte[] client) {
         NamespaceState space = namespaces.find(generation);
-        byte[] name = ResultHolder.checkpointOf(client);
+        byte[] name = Client.checkpointOf(client);
         StoredObject found =
                 space == null ? null : space.objects.find(Slots.keyOfName(name, 0, name.length), name, 0, name.length);
         // A number below the limit was saved by a client of version 1, and is no floor of positional calls.

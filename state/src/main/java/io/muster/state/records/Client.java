@@ -1,10 +1,10 @@
 package io.muster.state.records;
 
+import io.muster.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
-import io.muster.state.api.ResultHolder;
 import io.muster.state.core.Hashes;
 import io.muster.state.table.Item;
 import io.muster.state.table.SavedItem;
@@ -29,6 +29,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     public static final String CHECKPOINT_TYPE = "checkpoint";
 
     private static final byte[] CHECKPOINT_TYPE_BYTES = CHECKPOINT_TYPE.getBytes(UTF_8);
+    private static final byte[] CHECKPOINT_PREFIX = "$checkpoint/".getBytes(UTF_8);
     private static final int KIND_BITS = 3;
     private static final int OVERHEAD_BYTES = 180;
     private static final int BYTES_PER_RECORD = 48;
@@ -149,7 +150,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
                 && call.floor() == reviewAt
                 && call.isChange()
                 && !call.isWithdrawal()
-                && !(isCheckpoint(call) && call.name().is(ResultHolder.checkpointOf(name)));
+                && !(isCheckpoint(call) && call.name().is(checkpointOf(name)));
     }
 
     /** The kind comes first, so that clients of different kinds never match. */
@@ -210,6 +211,11 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
     /** Whether this is a copy of the checkpoint whose floor {@code Floors} passed on, perhaps before its client heard. */
     public boolean hasFloorOnlyFrom(CallView call) {
         return isPositional() && recordCount() == 0 && isCheckpoint(call) && call.sequence() + 1 == floor();
+    }
+
+    /** The name of the object that holds this client's checkpoint. */
+    public static byte[] checkpointOf(byte[] client) {
+        return new ByteWriter().raw(CHECKPOINT_PREFIX).raw(client).toArray();
     }
 
     private static boolean isCheckpoint(CallView call) {

@@ -1,0 +1,17 @@
+# One client name and number ran for objects in different groups
+
+**Found by** the independent test of the Java client.
+
+**How it showed.** `muster call --client c --seq 1` ran for six of eight counters. Step keys did the same.
+
+**Cause.** Each group keeps its own records.
+
+**Fix.** A node first claims the number or key for the call's object, by a recorded read in one group for each client. A claim for another
+object is a `CONFLICT`. That covers every client and port.
+
+**What else was considered.** Claims by the clients would have needed the same logic three times, and a further trip over the slower link.
+
+**Cost.** Each step or numbered call takes a second logged call and a second record, and waits while the claims' group is down. Where that
+group has no room, the call goes on unchecked, since it may be what makes room.
+
+**Tests.** `ChosenNumbersTest`.
