@@ -1,10 +1,7 @@
 package io.muster.state.api;
 
-import io.muster.state.records.Client;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.muster.protocol.ByteWriter;
 import io.muster.state.core.Slots;
+import io.muster.state.records.Client;
 
 /** A named client that holds many records or long results. */
 public record ResultHolder(long generation, byte[] name, long floor) {

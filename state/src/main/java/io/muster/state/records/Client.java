@@ -1,8 +1,8 @@
 package io.muster.state.records;
 
-import io.muster.protocol.ByteWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.state.core.Hashes;
