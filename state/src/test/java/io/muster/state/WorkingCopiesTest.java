@@ -1,0 +1,114 @@
+package io.muster.state;
+
+import static io.muster.state.Caller.generated;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.Partial;
+import io.muster.objects.map.LiveMap;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.SparseLongs;
+import io.muster.protocol.Values;
+import io.muster.state.api.GroupState;
+import io.muster.state.records.Envelope;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Applies short calls to large states in a process whose heap has no room for a second copy. They follow the rules of
+ * version 3, since a log of that release may hold them already.
+ */
+class WorkingCopiesTest {
+    private static final int HEAP_MEBIBYTES = 72;
+
+    enum Story {
+        SPARSE_MERGE_INTO_EVERY_STORED_VECTOR,
+        WIDE_MERGE_THAT_MEETS_A_NAN,
+        SPARSE_CONTRIBUTION_THAT_WRAPS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void itFitsTheHeap(Story story) throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx" + HEAP_MEBIBYTES + "m",
+                        "-XX:+UseG1GC",
+                        "-XX:ActiveProcessorCount=2",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Child.class.getName(),
+                        story.name())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    static final class Child {
+        private final Replica group = new Replica();
+        private long sequence;
+
+        private Child() {}
+
+        public static void main(String[] arguments) {
+            Child child = new Child();
+            child.group.state.follow(LogRules.VERSION_3);
+            switch (Story.valueOf(arguments[0])) {
+                case SPARSE_MERGE_INTO_EVERY_STORED_VECTOR -> child.mergeSparsely();
+                case WIDE_MERGE_THAT_MEETS_A_NAN -> child.mergeWidely();
+                case SPARSE_CONTRIBUTION_THAT_WRAPS -> child.wrap();
+            }
+        }
+
+        private void mergeSparsely() {
+            int length = 1 << 17;
+            Map<String, SparseDoubles> update = new HashMap<>();
+            for (int key = 0; key < 44; key++) {
+                group.send(next("map", "set", "k" + key, new double[length]));
+                update.put("k" + key, new SparseDoubles(length, new int[] {1}, new double[] {0.5}));
+            }
+            assertThat(group.call(next("map", "merge-all", update))).isNull();
+        }
+
+        private void mergeWidely() {
+            group.send(next("map", "merge", "loss", Double.NaN));
+            int keys = 300_000;
+            ByteWriter out = new ByteWriter().raw(next("map", "merge-all").bytes());
+            out.u8(Values.MAP).varint(keys + 1);
+            for (int key = 0; key < keys; key++) {
+                Values.write(out.text(Integer.toString(key)), 1L);
+            }
+            Values.write(out.text("loss"), 0.25);
+            CallView call = new CallView().wrap(out.array(), 0, out.size());
+            Partial total = Objects.requireNonNull(LiveMap.TYPE.combiner()).of(call);
+            ByteWriter combined = new ByteWriter();
+            Objects.requireNonNull(total).writeTo(combined);
+
+            assertThat(group.state.applyCombined(
+                            List.of(new Envelope(call, 1, 0)), new ByteReader(combined.toArray()), false, group.inbox))
+                    .isEqualTo(GroupState.Combined.RAN);
+        }
+
+        private void wrap() {
+            SparseLongs large = new SparseLongs(2_300_000, new int[] {1}, new long[] {Long.MAX_VALUE});
+            for (int party = 0; party < 2; party++) {
+                assertThat(group.call(next("allreduce", "contribute", 3, party, 0, "sum", large)))
+                        .isNull();
+            }
+        }
+
+        private CallView next(String type, String method, Object... arguments) {
+            return generated(1, ++sequence).call(type, "o", method, arguments);
+        }
+    }
+}
