@@ -23,7 +23,8 @@ public record UserType(String name, long version, byte[] jar, long hash, Map<Str
     static UserType of(String name, long version, byte[] jar, Map<?, ?> methods) {
         Map<String, String> sorted = new TreeMap<>();
         methods.forEach((method, kind) -> sorted.put(String.valueOf(method), String.valueOf(kind)));
-        return new UserType(name, version, jar, Hashes.of(jar, 0, jar.length), sorted, "");
+        long hash = Hashes.of(jar, 0, jar.length);
+        return new UserType(name, version, SharedJars.intern(jar, hash), hash, sorted, "");
     }
 
     public static UserType read(ByteReader in) {

@@ -16,7 +16,7 @@ import io.muster.protocol.Values;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.ObjectHost;
 import io.muster.state.apply.Purpose;
-import io.muster.state.apply.Verdict;
+import io.muster.state.apply.RoomVerdict;
 import io.muster.state.core.NameBytes;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
@@ -67,29 +67,29 @@ public final class RedisCall implements Keyspace {
             host.complete(script.run(this));
             return true;
         }
-        return host.admitWork(Purpose.FREEING, 0, 0) == Verdict.ADMITTED
+        return host.admitWork(Purpose.FREEING, 0, 0) == RoomVerdict.ADMITTED
                 && (script.whole() ? applyTransaction(script) : applyPipeline(script));
     }
 
     /** A transaction cannot stop halfway, so it is admitted as a whole. */
     private boolean applyTransaction(RedisScript script) {
         ScriptBounds bounds = new ScriptBounds(script.steps(), this);
-        Verdict verdict = full && bounds.growth() > 0 ? Verdict.REFUSED : admit(bounds);
-        if (verdict == Verdict.ADMITTED) {
+        RoomVerdict verdict = full && bounds.growth() > 0 ? RoomVerdict.REFUSED : admit(bounds);
+        if (verdict == RoomVerdict.ADMITTED) {
             full = false;
             host.complete(script.run(this));
-        } else if (verdict == Verdict.REFUSED) {
+        } else if (verdict == RoomVerdict.REFUSED) {
             host.complete(RedisScript.NO_ROOM_FOR_TRANSACTION);
         }
-        return verdict != Verdict.PUT_OFF;
+        return verdict != RoomVerdict.PUT_OFF;
     }
 
     private boolean applyPipeline(RedisScript script) {
         // Asked first, since only a call that has done nothing can be put off.
-        Verdict first = script.steps().isEmpty()
-                ? Verdict.ADMITTED
+        RoomVerdict first = script.steps().isEmpty()
+                ? RoomVerdict.ADMITTED
                 : admitNext(script.steps().getFirst());
-        if (first == Verdict.PUT_OFF && !script.steps().getFirst().command().onlyReads()) {
+        if (first == RoomVerdict.PUT_OFF && !script.steps().getFirst().command().onlyReads()) {
             return false;
         }
         host.complete(script.runWhile(
@@ -98,15 +98,15 @@ public final class RedisCall implements Keyspace {
     }
 
     /** Every replica would record a long reply, so such a read is left for a call that skips the log. */
-    private Verdict admitNext(RedisScript.Step step) {
+    private RoomVerdict admitNext(RedisScript.Step step) {
         ScriptBounds bounds = new ScriptBounds(List.of(step), this);
         if (step.command().onlyReads()) {
-            return bounds.replyBytes() > RedisScript.LONG_REPLIES_BYTES ? Verdict.PUT_OFF : Verdict.ADMITTED;
+            return bounds.replyBytes() > RedisScript.LONG_REPLIES_BYTES ? RoomVerdict.PUT_OFF : RoomVerdict.ADMITTED;
         }
         return admit(bounds);
     }
 
-    private Verdict admit(ScriptBounds bounds) {
+    private RoomVerdict admit(ScriptBounds bounds) {
         return host.admitWork(bounds.purpose(), bounds.growth(), bounds.replyBytes());
     }
 

@@ -11,7 +11,7 @@ import io.muster.protocol.Limits;
 import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.state.apply.Verdict;
+import io.muster.state.apply.RoomVerdict;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -81,7 +81,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     /** Returns the call's result. */
     public byte[] run(Keyspace space) {
         if (!whole) {
-            return runWhile(space, _ -> Verdict.ADMITTED);
+            return runWhile(space, _ -> RoomVerdict.ADMITTED);
         }
         return space.isFull() && !onlyReads() ? NO_ROOM_FOR_TRANSACTION : runAll(space);
     }
@@ -95,14 +95,14 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
     }
 
     /** Asks about each command in turn, by its place, and stops at the first that is put off. Returns the call's result. */
-    byte[] runWhile(Keyspace space, IntFunction<Verdict> admission) {
+    byte[] runWhile(Keyspace space, IntFunction<RoomVerdict> admission) {
         Resp reply = new Resp(new ByteWriter(), version);
         Answers answers = new Answers();
         for (int i = 0; i < steps.size() && answers.bytes < LONG_REPLIES_BYTES; i++) {
-            Verdict verdict = admission.apply(i);
-            if (verdict == Verdict.PUT_OFF) {
+            RoomVerdict verdict = admission.apply(i);
+            if (verdict == RoomVerdict.PUT_OFF) {
                 break;
-            } else if (verdict == Verdict.ADMITTED) {
+            } else if (verdict == RoomVerdict.ADMITTED) {
                 run(steps.get(i), space, reply, MAX_REPLY_BYTES);
                 space.publish();
             } else {

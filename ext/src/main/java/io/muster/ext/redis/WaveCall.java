@@ -11,7 +11,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.apply.Dispatcher;
 import io.muster.state.apply.Purpose;
-import io.muster.state.apply.Verdict;
+import io.muster.state.apply.RoomVerdict;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.namespace.Intent;
@@ -125,7 +125,8 @@ public final class WaveCall {
         }
         ScriptBounds bounds = new ScriptBounds(steps, new RedisCall(group, space, Slots.firstKey(slot), full, replies));
         if (bounds.replyBytes() > Wave.MOST_BYTES
-                || group.host.admitWork(Purpose.ORDINARY, bounds.growth(), bounds.replyBytes()) != Verdict.ADMITTED) {
+                || group.host.admitWork(Purpose.ORDINARY, bounds.growth(), bounds.replyBytes())
+                        != RoomVerdict.ADMITTED) {
             return false;
         }
         group.host.chargeAhead(bounds.growth() + bounds.replyBytes());

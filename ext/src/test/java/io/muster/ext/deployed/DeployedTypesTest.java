@@ -16,6 +16,7 @@ import io.muster.state.Inbox;
 import io.muster.state.Replica;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.StateMachine;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.ArrayDeque;
@@ -209,6 +210,17 @@ class DeployedTypesTest {
         assertThat(rolls).isEqualTo(3);
         assertThat(backup.call(dice)).isEqualTo(1L);
         assertThat(backup.digest()).isEqualTo(primary.digest());
+    }
+
+    @Test
+    void allGroupsShareOneCopyOfAJar() {
+        deploy(1);
+
+        assertThat(jarIn(primary.restored())).isSameAs(jarIn(primary));
+    }
+
+    private static byte[] jarIn(Replica group) {
+        return ((UserType) ((StateMachine) group.state).types().stored().get("pot")).jar();
     }
 
     @Test

@@ -89,11 +89,14 @@ class BurstsTest {
     @MethodSource("methods")
     void aBurstOfAnyMethodStaysWithinItsRoom(String type, String method) {
         Replica stocked = new Replica(STATES);
-        IntStream.range(0, BURST).forEach(i -> stock(stocked, type, "o" + i, i));
+        for (int i = 0; i < BURST; i++) {
+            stock(stocked, type, "o" + i, i);
+            stocked.send(named("w" + i, 1).add("known")); // A new client's entry would be checked, and hide the rest.
+        }
         List<byte[]> saved = Replica.drain(stocked.state.freeze());
         boolean takenAny = false;
         for (List<Object> shape : SHAPES) {
-            IntFunction<CallView> call = i -> named("w" + i, 1).call(type, "o" + i, method, shape.toArray());
+            IntFunction<CallView> call = i -> named("w" + i, 2).call(type, "o" + i, method, shape.toArray());
             Replica trial = new Replica(STATES, restore(saved));
             if (trial.call(call.apply(0)) == Status.BAD_ARGUMENT && !method.equals("fail")) {
                 continue;

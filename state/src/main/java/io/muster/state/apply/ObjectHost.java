@@ -123,7 +123,7 @@ public final class ObjectHost implements Invocation {
      * and have a result of this length. They are charged as they run. If the hook then says that there was no room, its
      * call is put off or refused as this says.
      */
-    public Verdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
+    public RoomVerdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
         return account.admitWork(purpose, growthFootprint, resultLength);
     }
 

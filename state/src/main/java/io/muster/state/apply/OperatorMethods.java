@@ -80,9 +80,9 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
     }
 
     private void load(long attempt, long number, byte[] bytes, boolean complete, long unpackedBytes) {
-        Verdict verdict = gate.awaitsBatch(attempt, number)
+        RoomVerdict verdict = gate.awaitsBatch(attempt, number)
                 ? loader.host().account.admitBatch(bytes.length, unpackedBytes)
-                : Verdict.ADMITTED;
+                : RoomVerdict.ADMITTED;
         switch (verdict) {
             case ADMITTED ->
                 gate.load(

@@ -94,17 +94,17 @@ final class RoomAccount {
      * Charges a restore's batch, if it is admitted. A quarter of the free room is never offered to one call, but a backup
      * of a full cluster needs that too, so only three quarters of the batch must be granted.
      */
-    Verdict admitBatch(int length, long unpackedBytes) {
+    RoomVerdict admitBatch(int length, long unpackedBytes) {
         long charge = Math.max(0, unpackedBytes - (long) PREPAID_PER_BYTE * length);
         long wanted = charge / 4 * 3;
         if (wanted > 0 && wanted > room.forRecords()) {
-            return Verdict.REFUSED;
+            return RoomVerdict.REFUSED;
         } else if (wanted > 0 && wanted > room.ceiling() - clocks.charged) {
             putOffBytes += wanted;
-            return Verdict.PUT_OFF;
+            return RoomVerdict.PUT_OFF;
         }
         clocks.charged += charge;
-        return Verdict.ADMITTED;
+        return RoomVerdict.ADMITTED;
     }
 
     /** The sum of what the calls that were put off would have been charged. It is not replicated. */
@@ -154,16 +154,16 @@ final class RoomAccount {
     }
 
     /** As {@link ObjectHost#admitWork}. */
-    Verdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
+    RoomVerdict admitWork(Purpose purpose, long growthFootprint, long resultLength) {
         wasShort = wasPutOff = false;
         try {
             admit(purpose);
             reserveResult(resultLength);
             check(growthFootprint, 0);
-            return Verdict.ADMITTED;
+            return RoomVerdict.ADMITTED;
         } catch (Refusal shortage) {
             wasShort = false;
-            return wasPutOff ? Verdict.PUT_OFF : Verdict.REFUSED;
+            return wasPutOff ? RoomVerdict.PUT_OFF : RoomVerdict.REFUSED;
         } finally {
             expected = freed = 0;
         }
