@@ -17,6 +17,10 @@ kept file. `salvage` gives no all-clear for such a group, and takes it from the 
 **What else was considered.** Keeping the replica's own snapshot and log would not do: in the bugs that were found, those replayed to the
 wrong state, and only the memory was right. Letting the primary always win would spread one node's bad memory to its peers.
 
+**On real nodes,** with the pipeline's bug put back, nine outvoted replicas were kept and replaced. One group then stayed marked as
+differing, because its refilled primary knew nothing of that and an idle group is not audited. So a follower that has seen a difference
+keeps asking for an audit.
+
 **Cost.** A repair takes the time and the disk of one more snapshot. Without that room, or with three copies of the group kept already, the
 replica stays and the cluster stays unhealthy. Two voters cannot settle a difference.
 

@@ -15,6 +15,12 @@ import org.slf4j.LoggerFactory;
  */
 final class DigestAudit {
     private static final Logger LOG = LoggerFactory.getLogger(DigestAudit.class);
+    private static final long ASK_EVERY_MILLIS = 1000;
+
+    // What a message holds after its group. The first two are followed by an index and a finding.
+    private static final int DIGEST = 0;
+    private static final int FAULTS = 1;
+    private static final int REQUEST = 2;
 
     private final ReplicaServices services;
     private final Replicas groups;
@@ -25,6 +31,8 @@ final class DigestAudit {
 
     private long confirmedFaults;
     private boolean differs;
+    private boolean requested;
+    private long nextRequestAt;
 
     /** The latest audit of one kind that any replica has reported. */
     private final class Comparison {
@@ -50,8 +58,8 @@ final class DigestAudit {
                     services.peers()
                             .begin(node, Lane.CONTROL, Topic.DIGEST)
                             .varint(group.id)
+                            .u8(ofFaults ? FAULTS : DIGEST)
                             .varint(index)
-                            .bool(ofFaults)
                             .i64(finding);
                 }
             }
@@ -114,8 +122,23 @@ final class DigestAudit {
         return faultCount <= confirmedFaults && !replacement.hasBegun();
     }
 
+    /** Whether the primary should audit soon, even if nothing has changed. */
+    boolean isUrgent() {
+        return differs || requested;
+    }
+
+    /** A new primary may know nothing of a difference, and only another audit can end one. */
     void tick() {
         replacement.advance();
+        int primary = group.replica.leaderId();
+        long now = services.clock().now();
+        if (differs && primary >= 0 && primary != services.self() && now >= nextRequestAt) {
+            nextRequestAt = now + ASK_EVERY_MILLIS;
+            services.peers()
+                    .begin(primary, Lane.CONTROL, Topic.DIGEST)
+                    .varint(group.id)
+                    .u8(REQUEST);
+        }
     }
 
     void apply(Commands.Audit entry, long index) {
@@ -124,6 +147,7 @@ final class DigestAudit {
         }
         Comparison comparison = entry.ofFaults() ? faults : digests;
         Membership members = group.replica.log().membershipAt(index);
+        requested &= entry.ofFaults();
         comparison.appliedAt = index;
         comparison.voters = members.voters();
         comparison.primary = entry.primary();
@@ -138,14 +162,19 @@ final class DigestAudit {
         digests.report(index, digest);
     }
 
-    /** What a peer has found. */
-    record Finding(long index, boolean ofFaults, long value) {
-        static Finding read(ByteReader in) {
-            return new Finding(in.varint(), in.bool(), in.i64());
+    /** What a peer has found, or its request for an audit. */
+    record Message(int kind, long index, long finding) {
+        static Message read(ByteReader in) {
+            int kind = in.upTo(REQUEST);
+            return kind == REQUEST ? new Message(kind, 0, 0) : new Message(kind, in.varint(), in.i64());
         }
     }
 
-    void onFinding(int from, Finding finding) {
-        (finding.ofFaults ? faults : digests).count(from, finding.index, finding.value);
+    void onMessage(int from, Message message) {
+        if (message.kind == REQUEST) {
+            requested = true;
+        } else {
+            (message.kind == FAULTS ? faults : digests).count(from, message.index, message.finding);
+        }
     }
 }

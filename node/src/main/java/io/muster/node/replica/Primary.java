@@ -148,7 +148,7 @@ final class Primary {
         long lastIndex = group.replica.log().lastIndex();
         if (group.appliedIndex() == lastIndex && state.view().millisUntilDue() <= now - proposer.lastProposalAt()) {
             proposer.proposeGathered();
-        } else if (group.audit.differs()
+        } else if (group.audit.isUrgent()
                 ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING
                 : now >= nextAuditAt && lastIndex > auditedIndex) {
             leader.propose(new Commands.Audit(services.self(), false).encode());

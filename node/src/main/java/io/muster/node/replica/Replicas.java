@@ -182,9 +182,9 @@ public final class Replicas {
 
     public void onDigest(int from, ByteReader in) {
         GroupReplica group = find(in.natural());
-        DigestAudit.Finding finding = DigestAudit.Finding.read(in);
+        DigestAudit.Message message = DigestAudit.Message.read(in);
         if (group != null) {
-            group.audit.onFinding(from, finding);
+            group.audit.onMessage(from, message);
         }
     }
 

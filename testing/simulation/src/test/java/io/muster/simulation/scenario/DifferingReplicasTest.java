@@ -111,6 +111,18 @@ class DifferingReplicasTest extends Story {
     }
 
     @Test
+    void aPrimaryThatHasNotHeardOfADifferenceIsAskedToAuditUntilItIsSettled() {
+        add(1);
+        addPrivately(a, 100);
+        untilFoundToDiffer();
+        within(MINUTE, () -> !copiesOn(a).isEmpty());
+        // Refilled, A takes its group back, and knows nothing of what B and C have seen.
+        within(MINUTE, () -> replicaOn(a).primary() == a.id() && !replicaOn(a).differs());
+        assertThat(replicaOn(b).differs()).isTrue();
+        within(15 * SECOND, () -> cluster.health().isHealthy());
+    }
+
+    @Test
     void anExceptionOnThePrimaryAloneIsNeverAnAnswer() {
         assertReturns(send(BUMP), 1);
         world.runFor(SECOND);
