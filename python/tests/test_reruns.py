@@ -1,6 +1,7 @@
 import contextlib
 import itertools
 import sys
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -208,3 +209,64 @@ def test_a_twin_that_has_been_superseded_can_release_its_lease(run, client, adds
                 slow.counter("c").add()
         assert slow.semaphore("lock").release(lease)
     assert client.semaphore("lock").available() == 1
+
+
+def test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step(run):
+    def work(reads_first):
+        with worker(run) as me:
+            if reads_first:
+                me.counter("c").get()
+            me.step("add").counter("c").add(5)
+            return me.counter("c").get()
+
+    assert [work(True), work(False)] == [5, 5]
+
+
+def test_a_rerun_is_not_told_that_an_acquire_which_succeeded_came_to_nothing(run, client):
+    client.semaphore("lock").init(1)
+    with worker(run) as first:
+        first.semaphore("lock").release(first.semaphore("lock").try_acquire())
+    client.semaphore("lock").acquire()
+    with worker(run) as rerun, fails_with(OutcomeUnknownError, Status.WAIT_LIMIT):
+        rerun.semaphore("lock").try_acquire()
+
+
+def test_a_rerun_does_not_take_back_a_permit_that_another_client_released(run, client):
+    client.semaphore("slots").init(1)
+    with worker(run) as first:
+        lease = first.semaphore("slots").acquire()
+    client.semaphore("slots").release(lease)
+    with worker(run) as rerun:
+        assert rerun.semaphore("slots").acquire() == lease
+    assert client.semaphore("slots").available() == 1
+
+
+def test_a_chain_that_found_no_room_halfway_goes_on_from_there_after_a_checkpoint(client):
+    run = client.namespaces.create(f"quota-{uuid.uuid4().hex}", quota=1 << 20)
+
+    def send_chain(me):
+        with me.chain() as chain:
+            count = chain.counter("{one}count").add()
+            chain.latch("{one}gate").wait()
+            chain.queue("{one}items").put(bytes(1000))
+        return count.result()
+
+    def has_room():
+        with contextlib.suppress(muster.DidNotHappenError):
+            return driver.queue("{one}probe").put(bytes(1000))
+
+    with muster.Client(namespace=run) as driver, worker(run) as first, ThreadPoolExecutor(1) as pool:
+        driver.latch("{one}gate").init(1)
+        refused = pool.submit(send_chain, first)
+        eventually(lambda: driver.counter("{one}count").get() == 1)
+        driver.value("{one}scratch").set(bytes(2 << 20))
+        eventually(lambda: not has_room())
+        driver.latch("{one}gate").count_down()
+        assert refused.exception().status is Status.NO_ROOM
+        first.checkpoint(b"before the chain")
+        driver.value("{one}scratch").delete()
+        eventually(has_room)
+        with worker(run) as rerun:
+            assert rerun.resume() == b"before the chain"
+            assert send_chain(rerun) == send_chain(first) == 1
+        assert [driver.counter("{one}count").get(), driver.queue("{one}items").size()] == [1, 1]

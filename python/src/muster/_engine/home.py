@@ -92,6 +92,7 @@ class Home:
             if self.silence.alarmed and not self._told_to_move:
                 self._close_attempts()
             self.silence.broken(now)
+            self.silence.keep_talking(channel, now)
 
     def welcomed(self, channel: Channel, welcome: frames.Welcome, now: float) -> None:
         if self.cluster_id is not None and self.cluster_id != welcome.cluster_id:

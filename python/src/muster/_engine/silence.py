@@ -14,6 +14,7 @@ from .timing import NEVER
 _PING_AFTER = 0.2
 #: A node renews a waiting client's leases only while it has heard from it within 3 s.
 _LONGEST_REST = 1.5
+_LONGEST_LISTENING = 1.0
 _PATIENCE = 0.45
 #: For a node that has answered every ping promptly of late. By then its own groups have elected other primaries.
 _SHORT_PATIENCE = 0.34
@@ -31,7 +32,7 @@ class Silence:
     def __init__(self) -> None:
         self._recent_alarms = 0
         self._last_alarm_at = 0.0
-        self._last_call_at = 0.0
+        self._last_call_at = self._last_ping_at = 0.0
         self._punctual_from = -NEVER
         self.upload_patience: Callable[[], float] = float
         self.reset()
@@ -54,6 +55,11 @@ class Silence:
             self._last_alarm_at = now
         self.reset()
 
+    def keep_talking(self, channel: Channel, now: float) -> None:
+        """A node takes a client that only listens for gone, however much it has to tell it."""
+        if now - max(self._last_call_at, self._last_ping_at) > _LONGEST_LISTENING:
+            self._send_ping(channel, now)
+
     def expect_answer(self, now: float) -> None:
         """The clock runs on if the caller gives up, or short deadlines would hide a dead node."""
         if self._since == NEVER:
@@ -68,7 +74,7 @@ class Silence:
 
     def ping(self, channel: Channel, now: float) -> None:
         if not self._pinged:
-            channel.send(frames.frame(frames.PING))
+            self._send_ping(channel, now)
             if channel.is_congested():  # The ping waits behind an upload.
                 self._punctual_from = now + _LATENESS_REMEMBERED
             self._pinged = True
@@ -95,6 +101,10 @@ class Silence:
             self.due = NEVER
             self.alarmed = True
         return self.alarmed
+
+    def _send_ping(self, channel: Channel, now: float) -> None:
+        self._last_ping_at = now
+        channel.send(frames.frame(frames.PING))
 
     def _patience(self, now: float) -> float:
         """One alarm is a node's failure. Several in a row mean overload, which more connections would make worse."""
