@@ -13,3 +13,5 @@ object, and `close` throws. The simulator's ledger has lost its excuse for such 
 **Cost.** `close` throws even if the lease has lapsed since.
 
 **Tests.** `ClosingTest.anAcquireWhoseCallerWasToldThatItExpiredIsReported`, and the trace of a take whose result has expired.
+
+**In Python.** The same rule, which the trace "closing reports a take or an acquire whose outcome is unknown" shows.

@@ -15,3 +15,6 @@ looking like a new one.
 **Cost.** Such a delete takes one more round trip. A group logs a copy with a limit of 0 that finds its call waiting.
 
 **Tests.** `GivenUpWaitsTest`.
+
+**In Python.** The same rule. `test_given_up_waits.py::test_random_waits_give_ups_and_deletes_lose_no_item_or_permit` and the traces of deletes show
+it.

@@ -12,3 +12,5 @@ that was given up is kept and put back like a `take`.
 **Cost.** Closing waits for those answers.
 
 **Tests.** `ResumedWaitsTest.closingEndsADeployedWaitAndHandsOverWhatItTook` and `GivenUpWaitsTest`.
+
+**In Python.** The same rule, which the trace "closing ends a deployed wait, and reports one that changed something" shows.

@@ -14,3 +14,5 @@ later request.
 **Cost.** One byte in such a result.
 
 **Tests.** `DeployedTypesTest.theResultOfAWaitSaysIfItChangedNothing` and `ResumedWaitsTest`.
+
+**In Python.** The same rule, which the trace "a deployed wait is answered from before it began only if it changed something" shows.

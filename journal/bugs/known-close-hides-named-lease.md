@@ -15,3 +15,5 @@ after a failover.
 **Cost.** A rerun that gives up waiting for an old lease is warned even if it holds nothing.
 
 **Tests.** The trace in which closing leaves the record of a replayed lease alone.
+
+**In Python.** The same rule, which the traces of replayed leases show.

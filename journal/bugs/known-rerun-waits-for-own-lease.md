@@ -16,3 +16,5 @@ would let two threads of one rerun into a lock together.
 therefore counts, for each worker, the run that holds most.
 
 **Tests.** `LeaseReplayTest` and `RerunsTest`.
+
+**In Python.** The same rule. The programs of `test_generated_reruns.py` are killed while they hold leases that have no time to live.

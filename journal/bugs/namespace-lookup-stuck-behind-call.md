@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `NamespaceTest.aLookUpThatIsTurnedBackGoesAheadOfTheCallsThatWaitForIt`.
+
+**In Python.** It had the same fault: `test_connection.py::test_a_namespace_look_up_that_is_turned_back_passes_the_calls_that_wait_for_it`.

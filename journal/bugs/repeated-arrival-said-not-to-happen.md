@@ -12,3 +12,5 @@ object is an unknown outcome.
 **Cost.** A number for each arrival that is never repeated.
 
 **Tests.** `ResumedWaitsTest.aNamedArrivalThatCannotBeSentAgainMayStillCount`.
+
+**In Python.** The same rule, which the trace "the repeat of a named arrival is not told that it did not happen" shows.

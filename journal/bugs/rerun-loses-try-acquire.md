@@ -16,3 +16,5 @@ then.
 **Cost.** A rerun's `tryAcquire` may throw where the first run's did not.
 
 **Tests.** `RerunsTest`, and the trace of a replayed acquire that cannot be confirmed.
+
+**In Python.** The same rule: `test_reruns.py::test_a_rerun_is_not_told_that_an_acquire_which_succeeded_came_to_nothing`.

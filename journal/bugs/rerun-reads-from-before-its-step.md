@@ -14,3 +14,5 @@ steps.
 **Cost.** A client keeps a number for each step since its last positional change.
 
 **Tests.** `RerunsTest` and `NamedClientTest.aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps`.
+
+**In Python.** The same rule: `test_reruns.py::test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step`.

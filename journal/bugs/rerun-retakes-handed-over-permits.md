@@ -15,3 +15,5 @@ than there are permits.
 **Cost.** About 144 bytes for each such lease. A rerun does not hold a lease that an operator released for it.
 
 **Tests.** `LeaseReplayTest`.
+
+**In Python.** The same rule: `test_reruns.py::test_a_rerun_does_not_take_back_a_permit_that_another_client_released`.

@@ -18,3 +18,5 @@ step after a skipped wait.
 object which the chain changes later waits too, even if the chain is waiting for it.
 
 **Tests.** `RerunsTest`, `ChainTest` and `FencesTest.aCountThatAnOldClientsBrokenChainSkippedIsRefused`.
+
+**In Python.** The same rule, which `test_generated_reruns.py` and the traces of broken chains show.
