@@ -11,6 +11,7 @@ import io.muster.node.status.PathEvent;
 import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.protocol.ByteWriter;
+import io.muster.state.core.Replies;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
@@ -35,6 +36,7 @@ final class JunctionCombiner {
     private final NodeClock clock;
     private final Peers peers;
     private final Junctions junctions;
+    private final Replies replies;
     private final PathCounters counters;
     private final long maxBytes;
     private final Int2ObjectMap<Outlet> outlets = new Int2ObjectOpenHashMap<>();
@@ -42,7 +44,9 @@ final class JunctionCombiner {
     private final ByteWriter due = new ByteWriter();
     private long heldBytes;
 
-    JunctionCombiner(NodeClock clock, Peers peers, Junctions junctions, PathCounters counters, long maxBytes) {
+    JunctionCombiner(
+            NodeClock clock, Peers peers, Junctions junctions, Replies replies, PathCounters counters, long maxBytes) {
+        this.replies = replies;
         this.clock = clock;
         this.peers = peers;
         this.junctions = junctions;
@@ -92,7 +96,7 @@ final class JunctionCombiner {
     /** What is held for one primary. */
     private final class Outlet {
         final int primary;
-        final Recombiner totals = new Recombiner(clock::nanos);
+        final Recombiner totals = new Recombiner(clock::nanos, replies);
         long bytesSinceReceipt;
         long shutUntil;
 

@@ -150,7 +150,8 @@ public final class Node {
         peers.useHeader(epochs);
         homeCombiner = new HomeCombiner(clock::nanos, settings.combiningBytes());
         taskBatchers = new AttemptBatchers(clock::nanos, settings.combiningBytes());
-        combining = new JunctionCombiner(clock, peers, junctions, counters, settings.combiningBytes() / 2);
+        combining =
+                new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
         readiness = new Readiness(id, this::map, clock, groups, condition, relays);
         home = new RelayGateway(

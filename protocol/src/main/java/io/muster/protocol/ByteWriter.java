@@ -6,6 +6,7 @@ import java.util.Arrays;
 /** A growing byte array with the encodings that every format here shares. Not thread-safe. */
 public final class ByteWriter {
     private static final int KEPT_CAPACITY = 1 << 20;
+    private static final int RELEASED_CAPACITY = 1 << 10;
     private static final int MOST_REFILLED_CAPACITY = 10 << 20;
     /** Spare room after a large value, so that the few fields behind it do not double the array. */
     private static final int TRAILER_BYTES = 128;
@@ -38,6 +39,14 @@ public final class ByteWriter {
     public void clear() {
         size = 0;
         if (bytes.length > KEPT_CAPACITY) {
+            bytes = new byte[64];
+        }
+    }
+
+    /** Empties the writer, and keeps next to nothing: for one of thousands. */
+    public void release() {
+        size = 0;
+        if (bytes.length > RELEASED_CAPACITY) {
             bytes = new byte[64];
         }
     }

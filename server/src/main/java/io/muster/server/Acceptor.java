@@ -2,17 +2,15 @@ package io.muster.server;
 
 import io.muster.server.net.Address;
 import io.muster.server.net.EventThread;
+import io.muster.server.net.KeepAlive;
 import io.muster.server.net.StartFailure;
 import io.muster.server.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.socket.ServerSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -30,11 +28,6 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
     private static final int ACCEPTS_PER_TURN = 256;
     private static final long PAUSE_AFTER_FAILURE_MILLIS = 100;
-
-    // TCP's keepalive finds a machine that has vanished, which Redis clients have no other way to show.
-    private static final int PROBE_AFTER_SECONDS = 10;
-    private static final int PROBE_EVERY_SECONDS = 5;
-    private static final int PROBES = 3;
 
     private final EventThread thread;
     private final Consumer<Channel> accepted;
@@ -76,15 +69,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object channel) {
-        ChannelConfig config = ((Channel) channel).config();
-        try {
-            config.setOption(ChannelOption.SO_KEEPALIVE, true);
-            config.setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_AFTER_SECONDS);
-            config.setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_EVERY_SECONDS);
-            config.setOption(EpollChannelOption.TCP_KEEPCNT, PROBES);
-        } catch (ChannelException e) {
-            LOG.debug("A connection ended before it was set up", e); // Its first read will fail too.
-        }
+        KeepAlive.USUAL.applyTo((Channel) channel);
         accepted.accept((Channel) channel);
     }
 

@@ -42,7 +42,10 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
 
     final BlockingQueue<String> sightings = new LinkedBlockingQueue<>();
     final Descriptors descriptors = new Descriptors(DESCRIPTORS);
+    final BlockingQueue<CallSection> forwarded = new LinkedBlockingQueue<>();
     final EventThread nodeThread;
+    final RelayHost host;
+    volatile boolean serving = true;
     volatile Runnable afterEcho = () -> {};
 
     private final String clusterId;
@@ -86,7 +89,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
                 1000,
                 new SplittableRandom(1),
                 relayThread);
-        RelayHost host = new RelayHost(relay, relayThread, new ClientMemory(0), security::roleOf, idleMillis);
+        host = new RelayHost(relay, relayThread, new ClientMemory(0), security::roleOf, idleMillis);
         relayThread.afterEachBatch(host::turn);
         nodeThread.start();
         relayThread.start();
@@ -194,7 +197,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
 
     @Override
     public boolean isServing() {
-        return true;
+        return serving;
     }
 
     @Override
@@ -228,7 +231,9 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
-    public void forward(List<CallSection> sections) {}
+    public void forward(List<CallSection> sections) {
+        forwarded.addAll(sections);
+    }
 
     @Override
     public void checkRoutes(int[] slowGroups) {}

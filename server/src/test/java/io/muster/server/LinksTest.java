@@ -5,12 +5,16 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.muster.node.env.Lane;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Frames;
 import io.muster.protocol.Status;
+import io.muster.server.net.DirectMemory;
 import io.muster.server.net.Transport;
+import io.muster.server.peer.PeerHello;
 import io.muster.server.peer.PeerNetwork.Bounds;
+import io.netty.buffer.PooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -134,6 +138,48 @@ class LinksTest {
         Integer broken = ada.brokenLinks.poll(20, SECONDS);
         thaw.complete(null);
         assertThat(broken).isEqualTo(1);
+    }
+
+    @Test
+    void aLargePacketWaitsForRoomWhichAPeerThatStallsMustGiveUp() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Socket stalled = connect(ada);
+        stalled.getOutputStream().write(new PeerHello("test", 1, 0, Lane.BULK, Endpoint.freeAddress()).encode());
+        assertThat(stalled.getInputStream().read()).isNotNegative();
+        // More than the sockets buffer, so that the node has begun on it when this returns.
+        stalled.getOutputStream()
+                .write(new ByteWriter().i32(50 << 20).raw(new byte[40 << 20]).toArray());
+
+        Endpoint bob = node(2, ROOMY);
+        byte[] large = bulkPacket(0, 1000);
+        bob.sendBulk(ada, bulkPacket(0, 100));
+        assertThat(ada.nextPacket()).hasSameSizeAs(bulkPacket(0, 100));
+        bob.sendBulk(ada, large);
+        assertThat(Arrays.equals(ada.nextPacket(), large)).isTrue();
+        assertThat(ada.brokenLinks.poll(20, SECONDS)).isEqualTo(1);
+    }
+
+    @Test
+    void linksThatAreEachWithinTheirBoundShareOneTotal() throws Exception {
+        long total = 2 * PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() + (32 << 20);
+        Endpoint ada = node(0, new Bounds(256 << 20, 60_000, 32 << 20, new DirectMemory(total)));
+        CompletableFuture<Void> thaw = new CompletableFuture<>();
+        List<Endpoint> frozen = List.of(node(1, ROOMY), node(2, ROOMY), node(3, ROOMY));
+        try {
+            for (Endpoint peer : frozen) {
+                ada.send(peer, (byte) 1);
+                peer.nextPacket();
+                peer.nodeThread.execute(thaw::join);
+            }
+            byte[] packet = new byte[1 << 20];
+            for (int i = 0; i < 64; i++) {
+                frozen.forEach(peer -> ada.send(peer, packet));
+                assertThat(frozen.stream().mapToLong(ada::backlogTo).sum()).isLessThan(total);
+            }
+            assertThat(ada.brokenLinks.poll(20, SECONDS)).isNotNull();
+        } finally {
+            thaw.complete(null);
+        }
     }
 
     @Test

@@ -7,6 +7,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * so it is nothing on a quiet node, and it ends as soon as calls stop meeting. Any thread may use it.
  */
 final class CombineWindow implements Window {
+    static final long UNBOUNDED = Long.MAX_VALUE;
+
     /**
      * A trip of small calls is mostly latency, which waiting does not save, so they count as costing no more than this.
      * A trip of large ones is mostly their bytes, however slow the network.
@@ -60,6 +62,11 @@ final class CombineWindow implements Window {
 
     long heldBytes() {
         return heldBytes.get();
+    }
+
+    /** For a total that is about to become dense. Where the owner bounds what is held, it does so only afterwards. */
+    boolean hasRoomFor(long bytes) {
+        return heldBytes() + bytes <= (maxBytes == UNBOUNDED ? BYTES_PER_TRIP / 2 : maxBytes);
     }
 
     boolean isOverfull() {

@@ -142,8 +142,19 @@ public final class OpenCall {
         return contents != null
                 && !sealed
                 && contents.total().members() + part.members() <= maxMembers
-                && Math.max(contents.total().bytes(), part.bytes()) <= FULL_BYTES
+                && hasRoomToAdd(contents.total(), part)
                 && contents.total().absorb(part);
+    }
+
+    /** A sum may take twice its parts, as the calls' own credits allow for. One that takes more must find room first. */
+    private boolean hasRoomToAdd(Partial total, Partial part) {
+        long own = total.bytes();
+        long offered = part.bytes();
+        if (Math.max(own, offered) > FULL_BYTES) {
+            return false;
+        }
+        long growth = total.growthOnAbsorbing(part);
+        return own + offered + growth <= 2 * FULL_BYTES && (growth <= own + offered || window.hasRoomFor(growth));
     }
 
     private void reweigh(Contents now) {

@@ -3,6 +3,7 @@ package io.muster.node.combine;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.FleetShare;
 import io.muster.protocol.ByteWriter;
+import io.muster.state.core.Replies;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,10 +20,10 @@ public final class PrimaryCombiner {
     private final Envelopes calls = new Envelopes();
     private final LongSupplier nanoClock;
 
-    public PrimaryCombiner(LongSupplier nanoClock) {
+    public PrimaryCombiner(LongSupplier nanoClock, Replies replies) {
         this.nanoClock = nanoClock;
-        prompt = new Recombiner(nanoClock);
-        ofFleet = new Recombiner(nanoClock);
+        prompt = new Recombiner(nanoClock, replies);
+        ofFleet = new Recombiner(nanoClock, replies);
     }
 
     /** Takes a run of combined calls, whose bytes must not change. Returns how many were added to another. */

@@ -8,6 +8,8 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
 import io.muster.protocol.MalformedException;
+import io.muster.protocol.Status;
+import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.records.CombinedMembers;
 import io.muster.state.records.Envelope;
@@ -22,6 +24,8 @@ public final class Recombiner {
     /** The wait here is part of the round trip that it is a multiple of, so it must be well below one. */
     private static final double LONGEST_WAIT = 0.25;
 
+    private static final byte[] TOO_LARGE = Status.RESEND_ALONE.result("");
+
     private final Map<Target, OpenCall> open = new HashMap<>();
     private final SequencedSet<OpenCall> opened = new LinkedHashSet<>();
 
@@ -32,11 +36,13 @@ public final class Recombiner {
     private final Envelopes members = new Envelopes();
     private final Envelope firstMember = new Envelope();
     private final LongSupplier nanoClock;
+    private final Replies replies;
     private final CombineWindow window;
 
-    public Recombiner(LongSupplier nanoClock) {
+    public Recombiner(LongSupplier nanoClock, Replies replies) {
+        this.replies = replies;
         this.nanoClock = nanoClock;
-        window = new CombineWindow(LONGEST_WAIT, Long.MAX_VALUE, nanoClock.getAsLong());
+        window = new CombineWindow(LONGEST_WAIT, CombineWindow.UNBOUNDED, nanoClock.getAsLong());
     }
 
     public long bytes() {
@@ -78,11 +84,16 @@ public final class Recombiner {
         opened.remove(oldest);
         open.remove(oldest.target, oldest);
         out.makeRoom(oldest.bytes());
+        int start = out.size();
         int begun = Envelopes.beginCombined(out);
         oldest.take(out);
         Envelopes.end(out, begun);
         if (out.size() - begun > CombinedView.MAX_BYTES) {
-            out.truncate(begun);
+            for (calls.wrap(out.array(), start, out.size() - start); calls.next(); ) {
+                CombinedView.read(calls.body()).forEachSender((origin, tag) -> replies.send(origin, tag, TOO_LARGE));
+            }
+            calls.release();
+            out.truncate(start);
         }
         return (Long) oldest.target.route;
     }

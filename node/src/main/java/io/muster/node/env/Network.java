@@ -28,6 +28,11 @@ public interface Network {
         return 0;
     }
 
+    /** Whether all links together have room for so much that could as well be sent later. */
+    default boolean hasRoomFor(long bytes) {
+        return true;
+    }
+
     /** Like {@link #send}, but the packet may wait a few milliseconds for others to travel with. Order is kept. */
     default void sendSoon(int peer, @Nullable String address, Lane lane, byte[] packet, int length) {
         send(peer, address, lane, packet, length);

@@ -219,6 +219,11 @@ public final class Peers {
         unsent.clear();
     }
 
+    /** As {@link Network#hasRoomFor}. */
+    public boolean hasRoomFor(long bytes) {
+        return network.hasRoomFor(bytes);
+    }
+
     public long backlogBytes(int node) {
         return network.backlogBytes(node);
     }

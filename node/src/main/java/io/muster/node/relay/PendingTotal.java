@@ -23,7 +23,8 @@ final class PendingTotal extends PendingCall {
     }
 
     void hold(ByteWriter envelope) {
-        bytes = envelope.array();
+        // The writer was sized by the total's heap, of which a sparse total's encoding is a small part.
+        bytes = envelope.size() < envelope.array().length / 2 ? envelope.toArray() : envelope.array();
         length = envelope.size();
     }
 

@@ -45,7 +45,7 @@ final class Proposer {
         this.leader = leader;
         this.room = room;
         window = services.logWindow().new User();
-        totals = new PrimaryCombiner(services.clock()::nanos);
+        totals = new PrimaryCombiner(services.clock()::nanos, services.replies());
         lastProposalAt = services.clock().now();
     }
 

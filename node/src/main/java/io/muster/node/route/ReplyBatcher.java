@@ -80,7 +80,7 @@ public final class ReplyBatcher implements Replies {
         }
         SharedResults.Shared shared = sharedResults.find(result);
         if (shared == null || !shared.isKnownTo(origin)) {
-            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay) {
+            if (sentThisTurn + backlogTo(origin) > maxBytesUnderWay || !linksHaveRoomFor(origin, result)) {
                 batchFor(origin).add(tag, CONGESTED);
                 refusedThisTurn += result == lastRefused ? 0 : result.length; // A shared one cost nothing to make.
                 lastRefused = result;
@@ -157,6 +157,12 @@ public final class ReplyBatcher implements Replies {
         openOrigins.clear();
         sharedResults.flush();
         gathered = 0;
+    }
+
+    private boolean linksHaveRoomFor(int origin, byte[] result) {
+        return result.length < LARGE_RESULT_BYTES
+                || Envelopes.nodeOf(origin) == self
+                || peers.hasRoomFor(sentThisTurn + result.length);
     }
 
     private long backlogTo(int origin) {

@@ -76,6 +76,8 @@ public final class ResultCache {
         int next = forwarding.hopAfter(self);
         boolean carries = cached != null
                 && passedOnSinceTick + peers.backlogBytes(next) <= maxBytes
+                && !cached.passedTo().contains(next)
+                && peers.hasRoomFor(result.remaining())
                 && cached.passedTo().add(next);
         passedOnSinceTick += carries ? result.remaining() : 0;
         replies.carrying(carries ? result : SharedReplies.NOTHING)

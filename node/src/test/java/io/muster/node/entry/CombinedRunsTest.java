@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.combine.OpenCall;
 import io.muster.node.combine.Recombiner;
+import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.EnvelopeWriter;
 import io.muster.node.wire.Envelopes;
 import io.muster.objects.BuiltInTypes;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
+import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.GroupStates;
@@ -28,6 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +116,79 @@ class CombinedRunsTest {
         }
     }
 
+    @Test
+    void sparseTotalsDoNotBecomeDenseWithoutRoom() {
+        Recombiner recombiner = new Recombiner(() -> 0, Replies.NONE);
+        long given = 0;
+        for (int i = 0; i < 20; i++) {
+            call(
+                    "merge-all",
+                    IntStream.range(0, 32).boxed().collect(Collectors.toMap(key -> "leaf" + key, _ -> histogram())));
+            byte[] run = atHome(calls.subList(i, i + 1));
+            recombiner.add(0, run, 0, run.length);
+            given += run.length;
+            assertThat(recombiner.bytes()).isLessThan(2 * given);
+        }
+    }
+
+    @Test
+    void widelySpreadNumbersAreNotAddedUpToMoreThanCanBeLogged() {
+        for (int i = 0; i < 2; i++) {
+            call(
+                    "merge-all",
+                    IntStream.range(0, 8).boxed().collect(Collectors.toMap(key -> "layer" + key, _ -> spread())));
+        }
+        byte[] logged = atPrimary(atHome(calls.subList(0, 1)), atHome(calls.subList(1, 2)));
+        int members = 0;
+        for (Envelopes totals = new Envelopes().wrap(logged, 0, logged.length); totals.next(); ) {
+            for (Envelopes each = new Envelopes()
+                            .wrap(CombinedView.read(totals.body()).members());
+                    each.next(); ) {
+                members++;
+            }
+        }
+        assertThat(members).isEqualTo(2);
+    }
+
+    @Test
+    void theSendersOfATotalThatIsTooLargeAreToldToComeApart() {
+        merge("k", counts());
+        byte[] small = atHome(calls);
+        Envelopes sent = new Envelopes().wrap(small, 0, small.length);
+        assertThat(sent.next()).isTrue();
+        ByteReader total = CombinedView.read(sent.body()).total();
+        // A swollen member stands for a sum whose layers have multiplied.
+        ByteWriter members = envelope(
+                new ByteWriter(), Arrays.copyOf(calls.getFirst(), CombinedView.MAX_BYTES), CombinedView.MAX_BYTES);
+        ByteWriter large = new ByteWriter();
+        int begun = Envelopes.beginCombined(large);
+        CombinedView.begin(large, 0, new ByteWriter().i32(ORIGIN).i64(FIRST_SENDER_TAG), members.size())
+                .raw(members.array(), 0, members.size())
+                .raw(total.raw(total.remaining()));
+        Envelopes.end(large, begun);
+        Outcome told = new Outcome(List.of());
+        Recombiner recombiner = new Recombiner(() -> 0, told);
+        recombiner.add(0, large.array(), 0, large.size());
+        ByteWriter out = new ByteWriter();
+        recombiner.takeNext(out);
+        assertThat(out.size()).isZero();
+        assertThat(told.statuses()).containsExactly(Status.RESEND_ALONE);
+    }
+
+    private SparseDoubles histogram() {
+        int[] places =
+                IntStream.range(0, 2500).map(i -> 100 * i + random.nextInt(100)).toArray();
+        return new SparseDoubles(250_000, places, random.doubles(places.length).toArray());
+    }
+
+    private float[] spread() {
+        float[] numbers = new float[500_000];
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = (float) Math.pow(10, random.nextDouble(-30, 0));
+        }
+        return numbers;
+    }
+
     private byte[] atHome(List<byte[]> members) {
         AtomicLong nanos = new AtomicLong();
         HomeCombiner.Port port = new HomeCombiner(nanos::get, Long.MAX_VALUE).newPort(() -> {});
@@ -139,7 +216,7 @@ class CombinedRunsTest {
     }
 
     private static byte[] atPrimary(byte[]... runs) {
-        Recombiner recombiner = new Recombiner(() -> 0);
+        Recombiner recombiner = new Recombiner(() -> 0, Replies.NONE);
         List.of(runs).forEach(run -> recombiner.add(0, run, 0, run.length));
         ByteWriter out = new ByteWriter();
         while (!recombiner.isEmpty()) {

@@ -17,6 +17,11 @@ public interface Partial {
      */
     boolean absorb(Partial other);
 
+    /** About the most heap that absorbing the other would take beyond the {@link #bytes} of both. */
+    default long growthOnAbsorbing(Partial other) {
+        return 0;
+    }
+
     /** Copies the bytes that it still points to. */
     void retain();
 

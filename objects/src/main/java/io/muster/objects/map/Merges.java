@@ -220,6 +220,20 @@ final class Merges implements Partial {
     }
 
     @Override
+    public long growthOnAbsorbing(Partial partial) {
+        long bytes = 0;
+        if (partial instanceof Merges other) {
+            for (int i = 0, j = 0; i < parts.size() && j < other.parts.size(); ) {
+                int order = parts.get(i).key.compareTo(other.parts.get(j).key);
+                bytes += order == 0 ? parts.get(i).total.growthOnAbsorbing(other.parts.get(j).total) : 0;
+                i += order <= 0 ? 1 : 0;
+                j += order >= 0 ? 1 : 0;
+            }
+        }
+        return bytes;
+    }
+
+    @Override
     public void retain() {
         for (int i = 0; i < parts.size(); i++) {
             Part part = parts.get(i);

@@ -157,6 +157,11 @@ final class Contributions implements Partial, Contribution {
     }
 
     @Override
+    public long growthOnAbsorbing(Partial partial) {
+        return partial instanceof Contributions other ? total.growthOnAbsorbing(other.total) : 0;
+    }
+
+    @Override
     public boolean absorb(Partial partial) {
         if (!(partial instanceof Contributions other)
                 || !target.equals(other.target)

@@ -85,14 +85,27 @@ public final class Total {
                 && (merge != Merge.SUM || magnitude <= Accumulator.mostOf(layout.type()) - other.magnitude);
     }
 
+    /** As {@code Partial.growthOnAbsorbing}. Sparse terms become dense in one step. */
+    public long growthOnAbsorbing(Total other) {
+        long dense = isFloatingSum() ? 2 * layerBytes() : layerBytes();
+        return mergesWith(other) ? Math.max(0, dense - bytes() - other.bytes()) : 0;
+    }
+
+    private boolean mergesWith(Total other) {
+        return merged != null
+                || other.merged != null
+                || termBytes + other.termBytes >= (long) KEPT_BYTES_PER_ELEMENT * layout.length();
+    }
+
     /** Takes the operands of a total that it {@link #canAbsorb}, which must not be used again. */
     public void absorb(Total other) {
         magnitude = merge == Merge.SUM ? magnitude + other.magnitude : Math.max(magnitude, other.magnitude);
         if (merged != null) {
             other.mergeInto(merged);
         } else {
+            boolean merges = mergesWith(other);
             other.terms.forEach(this::keep);
-            if (other.merged != null || termBytes >= (long) KEPT_BYTES_PER_ELEMENT * layout.length()) {
+            if (merges) {
                 merged = other.merged == null ? toAccumulator() : mergeTermsInto(other.merged, 0);
                 terms.clear();
             }

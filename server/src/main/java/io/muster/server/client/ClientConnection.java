@@ -1,12 +1,15 @@
 package io.muster.server.client;
 
-import io.muster.node.flow.Credits;
 import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Session;
 import io.muster.protocol.Limits;
 import io.muster.protocol.Status;
+import io.muster.server.net.DirectMemory;
+import io.muster.server.net.DirectMemory.Use;
+import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
+import io.muster.server.net.SendBuffer;
 import io.muster.server.net.SharedReadBuffer;
 import io.muster.server.net.SocketWriter;
 import io.netty.channel.Channel;
@@ -15,6 +18,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -33,9 +37,6 @@ final class ClientConnection extends FrameReader implements Connection {
     private static final int ORDINARY_FRAME_BYTES = 1 << 20;
 
     private static final int MOST_BYTES_BEHIND = 4 << 20;
-
-    /** Otherwise the kernel takes megabytes for each connection, where the relay can neither count nor pace them. */
-    private static final long UNSENT_IN_KERNEL_BYTES = 256 << 10;
 
     /**
      * After a reply that took longer, as at a barrier, Linux stops expecting replies and acknowledges the next call with a
@@ -56,10 +57,10 @@ final class ClientConnection extends FrameReader implements Connection {
     private final @Nullable Socket bareSocket;
     private final Session session;
     private final boolean affordable;
+    private final FrameCredit arriving;
     private boolean channelHasQueue;
-    private boolean awaitsMemory;
     private boolean paused;
-    private int reservedBytes;
+    private @Nullable Future<?> reassurance;
     private long backlogBytes;
     private long transferredBytes;
     private long heardAt;
@@ -76,15 +77,16 @@ final class ClientConnection extends FrameReader implements Connection {
         this.host = host;
         this.memory = memory;
         this.affordable = affordable;
+        arriving = new FrameCredit(host.thread());
         bareSocket = SocketWriter.bareSocket(channel);
-        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, UNSENT_IN_KERNEL_BYTES);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
         session = open.apply(this);
         silenceCheck = checkSilenceLater();
     }
 
     @Override
     protected byte @Nullable [] arrayFor(int length, boolean arrived) {
-        if (paused || awaitsMemory) {
+        if (paused || arriving.isInLine()) {
             return null;
         }
         if (arrived && length <= host.scratch().length) {
@@ -93,7 +95,7 @@ final class ClientConnection extends FrameReader implements Connection {
         if (length > memory.largestFrameBytes) {
             return new byte[SMALL_FRAME_BYTES];
         }
-        return length <= SMALL_FRAME_BYTES || reservedBytes > 0 || reserve(length) ? new byte[length] : null;
+        return length <= SMALL_FRAME_BYTES || arriving.isHeld() || reserve(length) ? new byte[length] : null;
     }
 
     @Override
@@ -113,7 +115,7 @@ final class ClientConnection extends FrameReader implements Connection {
             session.receive(bytes, 0, length);
         }
         if (!paused) {
-            releaseReservation();
+            arriving.release();
         }
     }
 
@@ -126,7 +128,7 @@ final class ClientConnection extends FrameReader implements Connection {
     @Override
     public void resume() {
         paused = false;
-        releaseReservation();
+        arriving.release();
         readHeldBack();
         readIfAble();
     }
@@ -139,7 +141,7 @@ final class ClientConnection extends FrameReader implements Connection {
     @Override
     protected void onClosed() {
         silenceCheck.cancel(false);
-        releaseReservation();
+        arriving.release();
         memory.unsent.giveBack(backlogBytes);
         backlogBytes = 0;
         session.closed();
@@ -154,7 +156,9 @@ final class ClientConnection extends FrameReader implements Connection {
         try {
             int written =
                     bareSocket == null || channelHasQueue ? 0 : host.writer().writeBare(bareSocket, frames, length);
-            if (written < length && channel().isActive()) {
+            if (channelHasQueue && !DirectMemory.OF_NODE.hasRoomFor(length, Use.CLIENT)) {
+                channel().close();
+            } else if (written < length && channel().isActive()) {
                 channelHasQueue = host.writer().write(channel(), frames, written, length - written);
                 countBacklog();
             }
@@ -172,7 +176,8 @@ final class ClientConnection extends FrameReader implements Connection {
         Fill fill = backlogBytes == 0 && bytes <= ORDINARY_FRAME_BYTES ? Fill.NEARLY_ALL : Fill.MOST;
         return channel().isActive()
                 && channel().bytesBeforeWritable() <= MOST_BYTES_BEHIND
-                && memory.unsent.hasRoomFor(bytes, fill);
+                && memory.unsent.hasRoomFor(bytes, fill)
+                && DirectMemory.OF_NODE.hasRoomFor(bytes, Use.PUT_OFF);
     }
 
     @Override
@@ -201,7 +206,7 @@ final class ClientConnection extends FrameReader implements Connection {
     private Future<?> checkSilenceLater() {
         return host.thread().after(host.idleMillis() / 4, () -> {
             long patience = host.idleMillis() * (session.awaitsAnswers() ? PATIENCE_WITH_CALLS : 1);
-            boolean inTransfer = paused || awaitsMemory || holdsMemory();
+            boolean inTransfer = paused || arriving.isInLine() || holdsMemory();
             if (!inTransfer && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardAt) >= patience) {
                 channel().close();
             } else {
@@ -231,32 +236,20 @@ final class ClientConnection extends FrameReader implements Connection {
 
     /** Returns false if the frame must wait for its turn. */
     private boolean reserve(int length) {
-        Credits credits = memory.halfReceived;
         boolean ordinary = length <= ORDINARY_FRAME_BYTES;
-        Fill fill = ordinary ? Fill.ALL : Fill.MOST;
-        if (ordinary ? credits.tryTake(length, fill) : credits.tryGrant(length, fill)) {
-            reservedBytes = length;
+        if (arriving.take(memory.halfReceived, length, ordinary ? Fill.ALL : Fill.MOST, ordinary, this::onReserved)) {
             watch();
             return true;
         }
-        awaitsMemory = true;
         readIfAble();
-        Future<?> reassurance = host.thread().every(Session.REASSURE_EVERY_MILLIS, session::reassure);
-        credits.request(
-                length,
-                fill,
-                () -> host.thread().execute(() -> {
-                    reassurance.cancel(false);
-                    onReserved(length);
-                }));
+        reassurance = host.thread().every(Session.REASSURE_EVERY_MILLIS, session::reassure);
         return false;
     }
 
-    private void onReserved(int length) {
-        awaitsMemory = false;
-        reservedBytes = length;
+    private void onReserved() {
+        Objects.requireNonNull(reassurance).cancel(false);
         if (isEnding()) {
-            releaseReservation();
+            arriving.release();
         } else {
             watch();
             readHeldBack();
@@ -265,19 +258,12 @@ final class ClientConnection extends FrameReader implements Connection {
     }
 
     private void readIfAble() {
-        channel().config().setAutoRead(isEnding() || (!paused && !awaitsMemory && backlogBytes == 0));
-    }
-
-    private void releaseReservation() {
-        if (reservedBytes > 0) {
-            memory.halfReceived.giveBack(reservedBytes);
-            reservedBytes = 0;
-        }
+        channel().config().setAutoRead(isEnding() || (!paused && !arriving.isInLine() && backlogBytes == 0));
     }
 
     /** Whether it is up to the client to move on. */
     private boolean holdsMemory() {
-        return (reservedBytes > 0 && !paused) || backlogBytes > 0;
+        return (arriving.isHeld() && !paused) || backlogBytes > 0;
     }
 
     private long progress() {
@@ -294,7 +280,9 @@ final class ClientConnection extends FrameReader implements Connection {
     private void checkLater(long progressBefore, int watches) {
         host.thread().after(WATCH_MILLIS, () -> {
             countBacklog();
-            boolean scarce = (reservedBytes > 0 ? memory.halfReceived : memory.unsent).isAbove(Fill.HALF);
+            boolean scarce = arriving.isHeld()
+                    ? memory.halfReceived.isAbove(Fill.HALF)
+                    : memory.unsent.isAbove(Fill.HALF) || DirectMemory.OF_NODE.isScarce();
             if (!holdsMemory()) {
                 watched = false;
             } else if (progress() - progressBefore >= PROGRESS_BYTES) {

@@ -6,6 +6,9 @@ import java.util.ArrayDeque;
 
 /** Bytes on their way to one socket, gathered so that a turn costs one write. Owned by the socket's thread. */
 public final class SendBuffer {
+    /** For clients. Otherwise the kernel takes megabytes for each connection, where they can be neither counted nor paced. */
+    public static final long UNSENT_IN_KERNEL_BYTES = 256 << 10;
+
     /** Large sends are cut up, so that their memory comes from the pool and goes back as the socket drains. */
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 

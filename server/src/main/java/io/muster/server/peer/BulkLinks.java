@@ -28,6 +28,7 @@ final class BulkLinks {
     private final PeerNetwork main;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+    private final AtomicLong unframedBytes = new AtomicLong();
     private final AtomicInteger nextShard = new AtomicInteger();
 
     /** What is on its way to a peer: handed to its thread, and queued on its links. */
@@ -44,11 +45,34 @@ final class BulkLinks {
     void send(int peer, @Nullable String address, byte[] packet, int length) {
         SendBuffer framed = new SendBuffer();
         framed.addFrame(packet, length);
-        send(peer, address, length, () -> framed);
+        handOver(peer, address, length, () -> framed);
     }
 
     /** The packet is framed on the peer's thread. */
     void send(int peer, @Nullable String address, int length, Supplier<SendBuffer> framing) {
+        unframedBytes.addAndGet(length);
+        handOver(peer, address, length, () -> {
+            SendBuffer framed = framing.get();
+            unframedBytes.addAndGet(-length);
+            return framed;
+        });
+    }
+
+    /** Of the packets that are about to take direct memory. */
+    long unframedBytes() {
+        return unframedBytes.get();
+    }
+
+    void overflow(int peer, @Nullable String address) {
+        Shard shard = routeTo(peer).shard;
+        shard.thread.execute(() -> shard.network.overflow(peer, address, Lane.BULK));
+    }
+
+    Set<Integer> peers() {
+        return routes.keySet();
+    }
+
+    private void handOver(int peer, @Nullable String address, int length, Supplier<SendBuffer> framing) {
         Route route = routeTo(peer);
         route.handedOver.addAndGet(length);
         route.shard.thread.execute(() -> {
@@ -100,7 +124,7 @@ final class BulkLinks {
 
         Shard(EventThread thread, Transport transport) {
             this.thread = thread;
-            network = new PeerNetwork(main.self(), main.bounds(), thread, transport);
+            network = new PeerNetwork(main.self(), main.bounds(), main.memory(), thread, transport);
             network.deliverTo(this);
             thread.afterEachBatch(this::turn);
         }

@@ -1,27 +1,62 @@
 package io.muster.server.peer;
 
+import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.Limits;
+import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
 import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
 
-/** A greeted connection to a peer, which hands its packets to its link. Owned by the node thread. */
+/**
+ * A greeted connection to a peer, which hands its packets to its link. A packet that finds no room waits in the socket.
+ * Owned by the link's thread.
+ */
 final class LinkSocket extends FrameReader {
     private static final int MAX_PACKET_BYTES = 2 * Limits.MAX_FRAME_BYTES;
+    private static final int UNCOUNTED_BYTES = 32 << 10;
+
+    /** A peer that stops halfway through a packet makes way for those that wait. A pause of this node costs it one check. */
+    private static final int PATIENCE_CHECKS = 4;
+
+    private static final long CHECK_MILLIS = 250;
 
     private final PeerLink link;
+    private final PeerNetwork network;
+    private final FrameCredit credit;
+    private long receivedBytes;
+    private boolean watched;
 
     LinkSocket(Channel channel, PeerLink link) {
         super(channel, MAX_PACKET_BYTES);
         this.link = link;
+        network = link.network();
+        credit = new FrameCredit(network.thread());
+    }
+
+    @Override
+    protected byte @Nullable [] arrayFor(int length, boolean arrived) {
+        if (credit.isInLine()) {
+            return null;
+        }
+        if (length > UNCOUNTED_BYTES && !arrived && !credit.isHeld()) {
+            if (!credit.take(network.memory().creditsFor(length), length, Fill.ALL, false, this::onGranted)) {
+                channel().config().setAutoRead(false);
+                return null;
+            }
+            watch();
+        }
+        return new byte[length];
     }
 
     @Override
     protected void onFrame(byte[] packet, int length) {
+        receivedBytes += length;
         if (length == 0) {
             link.retired(this);
         } else {
             link.received(this, packet);
         }
+        credit.release();
     }
 
     @Override
@@ -32,6 +67,42 @@ final class LinkSocket extends FrameReader {
 
     @Override
     protected void onClosed() {
+        credit.release();
         link.closed(this);
+    }
+
+    private void onGranted() {
+        if (isEnding()) {
+            credit.release();
+            return;
+        }
+        watch();
+        readHeldBack();
+        channel().config().setAutoRead(!credit.isInLine());
+    }
+
+    private void watch() {
+        if (!watched) {
+            watched = true;
+            checkLater(progress(), 0);
+        }
+    }
+
+    private long progress() {
+        return receivedBytes + filled();
+    }
+
+    private void checkLater(long progressBefore, int idleChecks) {
+        network.thread().after(CHECK_MILLIS, () -> {
+            if (!credit.isHeld()) {
+                watched = false;
+            } else if (progress() != progressBefore) {
+                checkLater(progress(), 0);
+            } else if (idleChecks + 1 >= PATIENCE_CHECKS && credit.isAwaited()) {
+                channel().close();
+            } else {
+                checkLater(progressBefore, idleChecks + 1);
+            }
+        });
     }
 }

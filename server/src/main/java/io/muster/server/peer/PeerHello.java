@@ -38,7 +38,7 @@ public record PeerHello(String clusterId, int from, int to, Lane lane, Address a
     }
 
     @SuppressWarnings("EnumOrdinal") // The lanes' order is part of this format.
-    byte[] encode() {
+    public byte[] encode() {
         ByteWriter out = new ByteWriter();
         int begun = Frames.begin(out, Frames.PEER_HELLO);
         out.i32(Frames.MAGIC).varint(VERSION).text(clusterId).varint(from).varint(to);

@@ -45,6 +45,15 @@ final class PeerLink {
         this.lane = lane;
     }
 
+    PeerNetwork network() {
+        return network;
+    }
+
+    /** A packet has been dropped, so the peer must not get the later ones on the same connection. */
+    void overflow() {
+        fail("this node's links have too much queued");
+    }
+
     /** The node has already gathered a turn's messages into one packet, so only the pacer may delay it. */
     void send(byte[] packet, int length, boolean mayWait) {
         outbox.addFrame(packet, length);

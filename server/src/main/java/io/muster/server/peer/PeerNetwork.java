@@ -5,6 +5,8 @@ import io.muster.node.env.Network;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.server.net.Address;
+import io.muster.server.net.DirectMemory;
+import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.SendBuffer;
 import io.muster.server.net.Transport;
@@ -15,11 +17,13 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.Epoll;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's links to its peers: one for each peer, address and lane, opened on demand. Two processes that claim to
@@ -30,6 +34,11 @@ public final class PeerNetwork implements Network {
 
     /** The same, from a sender that expects nobody at the address. */
     public static final int FORMER_NODE = ANY_NODE + 1;
+
+    private static final long LEAST_ARRIVING_BYTES = 32 << 20;
+
+    /** A link may always queue this much, so that heartbeats get through whatever else is held. */
+    private static final int UNCOUNTED_QUEUE_BYTES = 64 << 10;
 
     /** What arrives from the links. */
     public interface Receiver {
@@ -45,19 +54,30 @@ public final class PeerNetwork implements Network {
     public record Identity(String clusterId, int node, Address address, Security security) {}
 
     /**
-     * When a link is given up.
+     * What the links may hold, and when one is given up.
      *
      * @param queuedBytes a link with more than this waiting to be sent counts as broken
      * @param idleMillis a link that carries nothing for between once and twice this long is closed
+     * @param arrivingBytes for the packets that are arriving on all links together, though one of any size gets in
+     * @param sending bounds what all links together have waiting to be sent
      */
-    public record Bounds(long queuedBytes, long idleMillis) {
+    public record Bounds(long queuedBytes, long idleMillis, long arrivingBytes, DirectMemory sending) {
+        public Bounds(long queuedBytes, long idleMillis) {
+            this(queuedBytes, idleMillis, LEAST_ARRIVING_BYTES, DirectMemory.OF_NODE);
+        }
+
         public static Bounds forMemory(long memoryBytes) {
-            return new Bounds(Math.clamp(memoryBytes / 4, 96 << 20, 256 << 20), 60_000);
+            return new Bounds(
+                    Math.clamp(memoryBytes / 4, 96 << 20, 256 << 20),
+                    60_000,
+                    Math.max(LEAST_ARRIVING_BYTES, memoryBytes / 16),
+                    DirectMemory.OF_NODE);
         }
     }
 
     private final Identity self;
     private final Bounds bounds;
+    private final PeerMemory memory;
     private final EventThread thread;
     private final Bootstrap dialer;
     private final LinkPacer pacer;
@@ -69,6 +89,11 @@ public final class PeerNetwork implements Network {
     private @Nullable BulkLinks bulk;
 
     public PeerNetwork(Identity self, Bounds bounds, EventThread nodeThread, Transport transport) {
+        this(self, bounds, new PeerMemory(bounds.arrivingBytes()), nodeThread, transport);
+    }
+
+    PeerNetwork(Identity self, Bounds bounds, PeerMemory memory, EventThread nodeThread, Transport transport) {
+        this.memory = memory;
         this.self = self;
         this.bounds = bounds;
         thread = nodeThread;
@@ -110,6 +135,9 @@ public final class PeerNetwork implements Network {
     }
 
     private void send(int peer, @Nullable String address, Lane lane, byte[] packet, int length, boolean mayWait) {
+        if (dropsForLackOfRoom(peer, address, lane, length)) {
+            return;
+        }
         if (bulk != null && lane == Lane.BULK) {
             bulk.send(peer, address, packet, length);
         } else {
@@ -120,6 +148,9 @@ public final class PeerNetwork implements Network {
     @Override
     public void send(int peer, @Nullable String address, Lane lane, List<ByteReader> parts) {
         int length = parts.stream().mapToInt(ByteReader::remaining).sum();
+        if (dropsForLackOfRoom(peer, address, lane, length)) {
+            return;
+        }
         Supplier<SendBuffer> framing = () -> {
             SendBuffer framed = new SendBuffer();
             framed.beginFrame(length);
@@ -130,6 +161,40 @@ public final class PeerNetwork implements Network {
             bulk.send(peer, address, length, framing);
         } else {
             send(peer, address, lane, framing.get());
+        }
+    }
+
+    @Override
+    public boolean hasRoomFor(long bytes) {
+        return hasRoomFor(bytes, Use.PUT_OFF);
+    }
+
+    private boolean hasRoomFor(long bytes, Use use) {
+        return bounds.sending().hasRoomFor(bytes + (bulk == null ? 0 : bulk.unframedBytes()), use);
+    }
+
+    /** The peer that is furthest behind loses its links too, or it could keep all others from sending. */
+    private boolean dropsForLackOfRoom(int peer, @Nullable String address, Lane lane, int length) {
+        boolean offloaded = bulk != null && lane == Lane.BULK;
+        long queued = bulk != null && offloaded
+                ? bulk.backlogBytes(peer)
+                : peer(peer, address).link(lane).queuedBytes();
+        if (queued + length <= UNCOUNTED_QUEUE_BYTES || hasRoomFor(length, Use.PEER)) {
+            return false;
+        }
+        Stream.concat(List.copyOf(peers.keySet()).stream(), bulk == null ? Stream.empty() : bulk.peers().stream())
+                .filter(other -> backlogBytes(other) > length)
+                .max(Comparator.comparingLong(this::backlogBytes))
+                .ifPresent(this::reset);
+        overflow(peer, address, lane);
+        return true;
+    }
+
+    void overflow(int peer, @Nullable String address, Lane lane) {
+        if (bulk != null && lane == Lane.BULK) {
+            bulk.overflow(peer, address);
+        } else {
+            peer(peer, address).link(lane).overflow();
         }
     }
 
@@ -261,6 +326,10 @@ public final class PeerNetwork implements Network {
 
     Bounds bounds() {
         return bounds;
+    }
+
+    PeerMemory memory() {
+        return memory;
     }
 
     EventThread thread() {

@@ -14,28 +14,49 @@ import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
-import io.muster.server.text.ValueText;
-import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** {@code MUSTER.CALL [NAMESPACE ns] [CLIENT name SEQ n] [WAITLIMIT millis] type name method [argument...]}. */
+/**
+ * {@code MUSTER.CALL [NAMESPACE ns] [CLIENT name SEQ n] [WAITLIMIT millis] type name method [argument...]}. What it takes
+ * from other clients is written to its connection, kept in a named client's record, or given back.
+ */
 final class AnyCall {
     static final String KEYWORD = "muster.call";
 
     private final ByteWriter operation = new ByteWriter();
     private final String clusterId;
+    private final RedisCaller caller;
+    private final Resp reply;
+    private final Runnable afterWithdrawal;
     private final boolean onlyReads;
     private final boolean takes;
     private final boolean waits;
     private final boolean outlivesWaitLimit;
+    private final String type;
+    private final byte[] name;
     private @Nullable String namespace;
+    private long generation;
     private byte @Nullable [] client;
     private long sequence;
-    private boolean withdrawn;
+    private int attempt = ThreadLocalRandom.current().nextInt();
     private long waitLimitMillis = CallHeader.NO_WAIT_LIMIT;
+    private Stage stage = Stage.UNSENT;
+    private boolean endsConnection;
+    private @Nullable Runnable givingBack;
 
-    AnyCall(RedisRequest request, String clusterId) {
+    private enum Stage {
+        UNSENT,
+        SENT,
+        WITHDRAWING,
+        ANSWERED
+    }
+
+    AnyCall(RedisRequest request, String clusterId, RedisCaller caller, Resp reply, Runnable afterWithdrawal) {
         this.clusterId = clusterId;
+        this.caller = caller;
+        this.reply = reply;
+        this.afterWithdrawal = afterWithdrawal;
         byte[][] words = request.words;
         int at = 1;
         while (at + 1 < words.length && takeOption(Scalars.keyword(words[at]), words[at + 1])) {
@@ -45,13 +66,15 @@ final class AnyCall {
         if ((client == null) != (sequence == 0)) {
             throw new RedisError("ERR CLIENT and SEQ go together");
         }
-        String type = new String(words[at], UTF_8);
+        type = new String(words[at], UTF_8);
+        name = words[at + 1];
         String method = new String(words[at + 2], UTF_8);
         onlyReads = BuiltInTypes.all().stream()
                 .anyMatch(known -> known.name().equals(type) && known.effectOf(method) == Effect.READS);
-        takes = (type.equals("queue") && method.equals("take"))
+        boolean waitsToTake = (type.equals("queue") && method.equals("take"))
                 || (type.equals("semaphore") && method.equals("acquire"));
-        waits = takes
+        takes = waitsToTake || (type.equals("queue") && method.equals("poll") && client == null);
+        waits = waitsToTake
                 || method.equals("await")
                 || BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
@@ -82,18 +105,64 @@ final class AnyCall {
         return waits;
     }
 
-    boolean wasWithdrawn() {
-        return withdrawn;
+    /** Whether it takes an item or permits from other clients. */
+    boolean takes() {
+        return takes;
     }
 
-    void send(RedisCaller caller, Resp reply) {
+    boolean isUnderWay() {
+        return stage != Stage.ANSWERED;
+    }
+
+    /** Whether the commands behind it must not run, since they may count on it. */
+    boolean endsConnection() {
+        return endsConnection;
+    }
+
+    @Nullable
+    Runnable handOverTaken() {
+        Runnable handed = givingBack;
+        givingBack = null;
+        return handed;
+    }
+
+    void send() {
         if (namespace == null) {
-            sendIn(caller.homeNamespace(), caller, reply);
+            sendIn(caller.homeNamespace());
         } else if (namespace.contains("/")) {
-            sendIn(generationOf(namespace), caller, reply);
+            sendIn(generationOf(namespace));
         } else {
-            findNamespaceAndSend(namespace, caller, reply);
+            findNamespaceAndSend(namespace);
         }
+    }
+
+    /** Takes the call back, if it takes and has not been answered. The connection's caller is then closed. */
+    void withdraw(String reason) {
+        if (!takes || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
+            return;
+        }
+        byte[] sent = caller.abandon();
+        endsConnection = true;
+        Runnable answerWithdrawn = () -> {
+            fail(Status.WITHDRAWN + " " + reason);
+            afterWithdrawal.run();
+        };
+        boolean mayHaveRun = stage == Stage.SENT;
+        stage = Stage.WITHDRAWING;
+        if (sent == null || !mayHaveRun) {
+            var _ = caller.after(0, answerWithdrawn);
+            return;
+        }
+        AbandonedTake.withdraw(caller, sent, (status, result) -> {
+            if (status == Status.OK && client == null) {
+                giveBack(result, answerWithdrawn);
+            } else if (status == Status.WITHDRAWN) {
+                answerWithdrawn.run();
+            } else {
+                onAnswer(status, result);
+                afterWithdrawal.run();
+            }
+        });
     }
 
     private boolean takeOption(String option, byte[] value) {
@@ -130,79 +199,86 @@ final class AnyCall {
         return parsed.generation();
     }
 
-    private void findNamespaceAndSend(String name, RedisCaller caller, Resp reply) {
+    private void findNamespaceAndSend(String wanted) {
         caller.call(
                 out -> {
                     CallHeader.unrecorded(out, 0, CallHeader.DEFAULT_NAMESPACE);
-                    Values.write(Operation.begin(out, "$namespaces", "all", "resolve"), name);
+                    Values.write(Operation.begin(out, "$namespaces", "all", "resolve"), wanted);
                 },
                 (status, result) -> {
                     if (status != Status.OK) {
-                        reply.error(failure(status, result));
-                    } else if (Values.read(result) instanceof Long generation) {
-                        sendIn(generation, caller, reply);
+                        fail(failure(status, result));
+                    } else if (Values.read(result) instanceof Long found) {
+                        sendIn(found);
                     } else {
-                        reply.error(Status.NO_NAMESPACE + " there is no namespace " + name);
+                        fail(Status.NO_NAMESPACE + " there is no namespace " + wanted);
                     }
                 });
     }
 
-    private void sendIn(long generation, RedisCaller caller, Resp reply) {
-        caller.call(
-                out -> {
-                    if (client == null) {
-                        caller.writeHeader(out, onlyReads, generation, waitLimitMillis);
-                    } else {
-                        CallHeader.named(out, 0, generation, waitLimitMillis, client, sequence, 0);
-                    }
-                    out.raw(operation.array(), 0, operation.size());
-                },
-                takes,
-                (status, result) -> {
-                    withdrawn = status == Status.WITHDRAWN;
-                    if (status == Status.OK) {
-                        writeEncoded(result, reply);
-                    } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
-                        reply.error(failure(status, result) + ", and a named party's arrival still counts");
-                    } else {
-                        reply.error(failure(status, result));
-                    }
-                });
+    private void sendIn(long itsGeneration) {
+        generation = itsGeneration;
+        stage = Stage.SENT;
+        caller.call(this::write, ResultWriter::mostBytesFor, (status, result) -> {
+            if (status == Status.WITHDRAWN && client != null && takes) {
+                attempt++; // It was another connection's attempt that was withdrawn.
+                sendIn(generation);
+            } else {
+                onAnswer(status, result);
+            }
+        });
     }
 
-    /** Lists and maps are copied an item at a time, since decoded they can take fifty times their bytes. */
-    private static void writeEncoded(ByteReader value, Resp reply) {
-        int tag = value.peek();
-        if (tag != Values.LIST && tag != Values.MAP) {
-            write(Values.read(value), reply);
+    private void write(ByteWriter out) {
+        if (client == null) {
+            caller.writeHeader(out, onlyReads, generation, waitLimitMillis);
+        } else {
+            CallHeader.named(out, takes ? CallHeader.NONCE : 0, generation, waitLimitMillis, client, sequence, 0);
+            if (takes) {
+                out.i32(attempt);
+            }
+        }
+        out.raw(operation.array(), 0, operation.size());
+    }
+
+    private void onAnswer(Status status, ByteReader result) {
+        stage = Stage.ANSWERED;
+        boolean mustGiveBack = status == Status.OK && takes && client == null;
+        endsConnection |= client == null && RedisSession.mayYetRun(status);
+        ByteReader value = new ByteReader(result.array(), result.position(), result.remaining());
+        if (caller.isRevoked()) {
+            endsConnection = true;
+            fail(RedisSession.TOKEN_WITHDRAWN);
+        } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
+            fail(failure(status, result) + ", and a named party's arrival still counts");
+        } else if (status != Status.OK) {
+            fail(failure(status, result));
+        } else if (ResultWriter.write(result, reply)) {
+            givingBack = mustGiveBack ? () -> giveBack(value, () -> {}) : null;
+            return;
+        } else {
+            fail((onlyReads || mustGiveBack
+                            ? Status.TOO_LARGE + " the reply is"
+                            : "NOREPLY the call ran, but its reply is")
+                    + " over the limit of " + (ResultWriter.MAX_REPLY_BYTES >> 20) + " MiB");
+        }
+        if (mustGiveBack) {
+            giveBack(value, () -> {});
+        }
+    }
+
+    private void giveBack(ByteReader taken, Runnable done) {
+        if (taken.peek() == Values.NULL) {
+            done.run();
             return;
         }
-        value.u8();
-        int count = value.count();
-        if (tag == Values.MAP) {
-            reply.map(count);
-        } else {
-            reply.array(count);
-        }
-        for (int i = 0; i < count; i++) {
-            if (tag == Values.MAP) {
-                reply.bulk(value.text());
-            }
-            writeEncoded(value, reply);
-        }
+        ByteWriter undoing = new ByteWriter().text(type).blob(name).text(type.equals("queue") ? "put" : "release");
+        AbandonedTake.giveBack(
+                caller, generation, undoing.raw(taken.array(), taken.position(), taken.remaining()), done);
     }
 
-    private static void write(@Nullable Object value, Resp reply) {
-        switch (value) {
-            case null -> reply.nil();
-            case Boolean truth -> reply.flag(truth);
-            case Long number -> reply.integer(number);
-            case Double number -> reply.real(number);
-            case String text -> reply.bulk(text);
-            case byte[] bytes -> reply.bulk(bytes);
-            case long[] longs -> Arrays.stream(longs).forEach(reply.array(longs.length)::integer);
-            case double[] doubles -> Arrays.stream(doubles).forEach(reply.array(doubles.length)::real);
-            default -> reply.bulk(ValueText.format(value));
-        }
+    private void fail(String error) {
+        stage = Stage.ANSWERED;
+        reply.error(error);
     }
 }

@@ -31,7 +31,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
             Pattern.compile("\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'([^']*+)'|([^\\s\"']++))(?=\\s|$)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(?:x(\\p{XDigit}{2})|(.))");
 
-    private final List<byte[]> words = new ArrayList<>();
+    private List<byte[]> words = new ArrayList<>();
     private int maxBytes = MAX_COMMAND_BYTES_OF_STRANGER;
     private int wordsLeft;
     private int nextWordBytes = -1;
@@ -64,7 +64,7 @@ final class CommandDecoder extends ByteToMessageDecoder {
         try {
             if (!broken && read(in)) {
                 out.add(new RedisRequest(words.toArray(byte[][]::new), weight));
-                words.clear();
+                words = new ArrayList<>();
                 weight = 0;
             }
         } catch (RedisError error) {

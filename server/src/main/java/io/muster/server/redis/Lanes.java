@@ -4,7 +4,10 @@ import io.muster.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Calls that are under way together, each with a caller of its own. Their replies are passed on in order. */
+/**
+ * Calls that are under way together, each with a caller of its own. Their replies are passed on in order, so only the first
+ * that is unanswered fetches a long one.
+ */
 final class Lanes {
     static final int MAX = 64;
 
@@ -12,7 +15,7 @@ final class Lanes {
     private final ByteWriter out;
     private final List<RedisCaller> callers = new ArrayList<>();
     private final List<ByteWriter> replies = new ArrayList<>();
-    private int unanswered;
+    private int passedOn;
 
     /** What one call needs: it writes its reply and then says that it is done. */
     record Lane(RedisCaller caller, ByteWriter reply, Runnable done) {}
@@ -24,21 +27,18 @@ final class Lanes {
 
     /** Answers come in later tasks, so all of a wave's calls are added before any is done. */
     Lane add() {
-        if (callers.size() == replies.size()) {
+        int place = replies.size();
+        if (callers.size() == place) {
             callers.add(first.sibling());
+            callers.getLast().takeLongResultsOnlyWhile(() -> passedOn == place);
         }
-        Lane lane = new Lane(callers.get(replies.size()), new ByteWriter(), this::onDone);
+        Lane lane = new Lane(callers.get(place), new ByteWriter(), this::passOn);
         replies.add(lane.reply);
-        unanswered++;
         return lane;
     }
 
     boolean isBusy() {
-        return unanswered > 0;
-    }
-
-    long heldBytes() {
-        return replies.stream().mapToLong(ByteWriter::size).sum();
+        return !replies.isEmpty();
     }
 
     void close() {
@@ -46,10 +46,15 @@ final class Lanes {
         callers.clear();
     }
 
-    private void onDone() {
-        if (--unanswered == 0) {
-            replies.forEach(reply -> out.raw(reply.array(), 0, reply.size()));
+    private void passOn() {
+        for (; passedOn < replies.size() && !replies.get(passedOn).isEmpty(); passedOn++) {
+            ByteWriter reply = replies.get(passedOn);
+            out.raw(reply.array(), 0, reply.size());
+            reply.release();
+        }
+        if (passedOn == replies.size()) {
             replies.clear();
+            passedOn = 0;
         }
     }
 }

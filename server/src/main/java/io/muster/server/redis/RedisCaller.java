@@ -1,6 +1,7 @@
 package io.muster.server.redis;
 
 import io.muster.ext.redis.RedisScript;
+import io.muster.node.flow.Credits;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
@@ -16,7 +17,9 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,14 @@ final class RedisCaller implements Connection {
     /** For about five seconds, a node that is busy or starting is waited for. */
     private static final int MAX_ATTEMPTS = 250;
 
+    private static final int UNCOUNTED_RESULT_BYTES = 4 << 10;
+
     /** After the frame's type and a request id of 0. */
     private static final int FLAGS_OFFSET = 2;
 
     private final RelayHost host;
-    private final Runnable afterAnswer;
+    private final Credits memory;
+    private final Owner owner;
     private final CallNumbers numbers;
     private @Nullable Role role;
     private @Nullable Session session;
@@ -40,24 +46,48 @@ final class RedisCaller implements Connection {
     /** The frame of the call under way. */
     private @Nullable ByteWriter sent;
 
-    /** Whether that call should be withdrawn if its client goes. */
-    private boolean withdrawable;
+    /** Whether the relay has turned that frame back, so that no group has seen it. */
+    private boolean turnedBack;
+
+    private BooleanSupplier mayTakeLongResult = () -> true;
 
     private @Nullable Receipt owed;
     private long sequence = CallNumbers.NONE;
     private int attempts;
 
-    /** {@code answer} gets the status and a reader of what follows it. */
-    private record Call(Consumer<ByteWriter> content, boolean takes, BiConsumer<Status, ByteReader> answer) {}
+    /** Whoever the results are for. */
+    interface Owner {
+        Owner NOBODY = new Owner() {
+            @Override
+            public boolean hasRoomForReply(int bytes) {
+                return true;
+            }
 
-    RedisCaller(RelayHost host, Runnable afterAnswer) {
-        this(host, afterAnswer, new CallNumbers());
+            @Override
+            public void afterAnswer() {}
+        };
+
+        boolean hasRoomForReply(int bytes);
+
+        void afterAnswer();
     }
 
-    private RedisCaller(RelayHost host, Runnable afterAnswer, CallNumbers numbers) {
+    /**
+     * @param replyBytes the most that the reply to a result of so many bytes takes
+     * @param answer gets the status and a reader of what follows it
+     */
+    private record Call(
+            Consumer<ByteWriter> content, IntUnaryOperator replyBytes, BiConsumer<Status, ByteReader> answer) {}
+
+    RedisCaller(RelayHost host, Credits memory, Owner owner) {
+        this(host, memory, owner, new CallNumbers());
+    }
+
+    private RedisCaller(RelayHost host, Credits memory, Owner owner, CallNumbers numbers) {
         this.numbers = numbers;
         this.host = host;
-        this.afterAnswer = afterAnswer;
+        this.memory = memory;
+        this.owner = owner;
     }
 
     void actAs(Role role) {
@@ -78,9 +108,31 @@ final class RedisCaller implements Connection {
     }
 
     RedisCaller sibling(CallNumbers itsNumbers) {
-        RedisCaller sibling = new RedisCaller(host, afterAnswer, itsNumbers);
-        sibling.actAs(Objects.requireNonNull(role));
-        return sibling;
+        return inSameRole(owner, itsNumbers);
+    }
+
+    /** A caller in the same role that does not depend on the connection. */
+    RedisCaller detached() {
+        return inSameRole(Owner.NOBODY, new CallNumbers());
+    }
+
+    private RedisCaller inSameRole(Owner itsOwner, CallNumbers itsNumbers) {
+        RedisCaller other = new RedisCaller(host, memory, itsOwner, itsNumbers);
+        other.actAs(Objects.requireNonNull(role));
+        return other;
+    }
+
+    Credits memory() {
+        return memory;
+    }
+
+    boolean isRevoked() {
+        return role != null && role.isRevoked();
+    }
+
+    /** Until then, such a result stays in its group. */
+    void takeLongResultsOnlyWhile(BooleanSupplier condition) {
+        mayTakeLongResult = condition;
     }
 
     Future<?> after(long millis, Runnable action) {
@@ -126,36 +178,56 @@ final class RedisCaller implements Connection {
 
     /** {@code content} writes the header and the operation, afresh if the relay turned the last attempt back. */
     void call(Consumer<ByteWriter> content, BiConsumer<Status, ByteReader> answer) {
-        call(content, false, answer);
+        call(content, IntUnaryOperator.identity(), answer);
     }
 
-    /** @param takes whether the call may wait for something that it would then take from other clients */
-    void call(Consumer<ByteWriter> content, boolean takes, BiConsumer<Status, ByteReader> answer) {
-        underWay = new Call(content, takes, answer);
+    void call(Consumer<ByteWriter> content, IntUnaryOperator replyBytes, BiConsumer<Status, ByteReader> answer) {
+        underWay = new Call(content, replyBytes, answer);
         attempts = 0;
         attempt();
     }
 
-    /** Withdraws the call under way, if it takes. It is then answered {@link Status#WITHDRAWN}, unless it had ended. */
-    void withdraw() {
-        if (withdrawable) {
-            withdrawable = false;
-            sendWithdrawn(Objects.requireNonNull(sent).toArray());
-        }
+    /** Closes, and returns the call that was under way if a group may have seen it. */
+    byte @Nullable [] abandon() {
+        byte[] call = underWay == null || sent == null || turnedBack
+                ? null
+                : Arrays.copyOfRange(sent.array(), FLAGS_OFFSET, sent.size());
+        close();
+        return call;
     }
 
-    /** Answers in a task of its own, so that the relay is never re-entered. */
+    @Override
+    public boolean hasRoomFor(int bytes) {
+        return underWay != null
+                && mayTakeLongResult.getAsBoolean()
+                && owner.hasRoomForReply(underWay.replyBytes.applyAsInt(bytes));
+    }
+
+    /** Answers in a task of its own, so that the relay is never re-entered. The reply's room is held until then. */
     @Override
     public void send(byte[] frames, int length) {
+        Call call = underWay;
+        if (call == null) {
+            return;
+        }
+        int held = length < UNCOUNTED_RESULT_BYTES ? 0 : call.replyBytes.applyAsInt(length);
+        memory.take(held);
         ByteReader reply = new ByteReader(Arrays.copyOf(frames, length));
         reply.skip(Integer.BYTES + 1);
         reply.varint(); // The request id.
         reply.varint(); // The cluster time.
         Status status = Status.of(reply.u8());
-        if (status == Status.NOT_SENT && attempts < MAX_ATTEMPTS) {
+        turnedBack = status == Status.NOT_SENT;
+        if (turnedBack && attempts < MAX_ATTEMPTS) {
             host.thread().after(Relay.TICK_MILLIS, this::attempt);
         } else {
-            host.thread().execute(() -> finish(status, reply));
+            host.thread().execute(() -> {
+                boolean answered = finish(status, reply);
+                memory.giveBack(held);
+                if (answered) {
+                    owner.afterAnswer();
+                }
+            });
         }
     }
 
@@ -164,8 +236,8 @@ final class RedisCaller implements Connection {
         if (underWay == null) {
             sendReceipt();
         }
-        withdraw();
         underWay = null;
+        sent = null;
         owed = null;
         if (session != null) {
             session.closed();
@@ -202,23 +274,23 @@ final class RedisCaller implements Connection {
             ByteWriter frame = new ByteWriter(128).u8(Frames.CALL).varint(0);
             underWay.content.accept(frame);
             sent = frame;
-            withdrawable = underWay.takes;
+            turnedBack = false;
             Objects.requireNonNull(session).receive(frame.array(), 0, frame.size());
         }
     }
 
-    private void finish(Status status, ByteReader reply) {
+    private boolean finish(Status status, ByteReader reply) {
         Call call = underWay;
-        if (call != null) {
-            underWay = null;
-            withdrawable = false;
-            numbers.release(sequence);
-            if (reply.remaining() >= Receipt.LEAST_BYTES) {
-                oweReceipt(Objects.requireNonNull(sent), reply.remaining());
-            }
-            sent = null;
-            call.answer.accept(status, reply);
-            afterAnswer.run();
+        if (call == null) {
+            return false;
         }
+        underWay = null;
+        numbers.release(sequence);
+        if (reply.remaining() >= Receipt.LEAST_BYTES) {
+            oweReceipt(Objects.requireNonNull(sent), reply.remaining());
+        }
+        sent = null;
+        call.answer.accept(status, reply);
+        return true;
     }
 }

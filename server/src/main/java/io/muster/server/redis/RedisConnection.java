@@ -5,6 +5,8 @@ import io.muster.node.flow.Credits.Fill;
 import io.muster.node.relay.Relay;
 import io.muster.protocol.ByteWriter;
 import io.muster.server.client.RelayHost;
+import io.muster.server.net.DirectMemory;
+import io.muster.server.net.DirectMemory.Use;
 import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.SendBuffer;
@@ -17,12 +19,13 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Joins a socket to its {@link RedisSession}, and bounds the memory between them. Owned by a relay's thread. */
-final class RedisConnection extends ChannelInboundHandlerAdapter {
+final class RedisConnection extends ChannelInboundHandlerAdapter implements RedisCaller.Owner {
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
     /** Generous, because clients such as redis-py write a whole pipeline before they read any of its replies. */
@@ -40,8 +43,10 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private static final int FIRST_READS_BYTES = 2 * READ_BYTES;
     private static final int MOST_READS_AT_ONCE = 32;
     private static final long CHECK_MILLIS = 500;
+    private static final long SHRINK_AFTER_MILLIS = 1000;
     private static final int PATIENCE_CHECKS = 60;
     private static final int PATIENCE_CHECKS_WHILE_OTHERS_WAIT = 4;
+    private static final int PATIENCE_CHECKS_WITH_READER = 8;
 
     private final RedisPort port;
     private final Channel channel;
@@ -53,6 +58,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     private final FixedRecvByteBufAllocator reads = new FixedRecvByteBufAllocator(READ_BYTES);
     private final StallDetector silence = new StallDetector(1, PATIENCE_CHECKS);
     private final StallDetector slowInput = new StallDetector(READ_BYTES, PATIENCE_CHECKS_WHILE_OTHERS_WAIT);
+    private final StallDetector slowOutput = new StallDetector(1, PATIENCE_CHECKS_WITH_READER);
+    private final WaitWatch waitWatch;
+    private long repliesPutOffBefore;
+    private boolean waitCheckDue;
+    private boolean shrinkDue;
     private @Nullable RedisError lastWords;
     private boolean inputEnded;
     private boolean ending;
@@ -69,7 +79,37 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         this.decoder = decoder;
         thread = relay.thread();
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
-        conversation = new RedisSession(port, new RedisCaller(relay, this::advance), replies, decoder::trust);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
+        waitWatch = new WaitWatch(channel);
+        conversation = new RedisSession(
+                port, new RedisCaller(relay, port.memory(), this), replies, decoder::trust, this::advance);
+    }
+
+    @Override
+    public void afterAnswer() {
+        Runnable givingBack = conversation.handOverTaken();
+        if (givingBack != null) {
+            flush();
+            // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
+                if (!written.isSuccess()) {
+                    thread.execute(givingBack);
+                }
+            });
+        }
+        advance();
+    }
+
+    /** Commands that have overrun their share may be waiting for these very replies, which then go one at a time. */
+    @Override
+    public boolean hasRoomForReply(int bytes) {
+        boolean fits = port.memory().hasRoomFor(bytes, unsentBytes() == 0 ? Fill.NEARLY_ALL : Fill.HALF)
+                || (port.commands().isAbove(Fill.ALL) && !port.memory().isAbove(Fill.ALL));
+        boolean room = fits && DirectMemory.OF_NODE.hasRoomFor(bytes, Use.PUT_OFF);
+        if (!room && unsentBytes() == 0) {
+            port.repliesPutOff().incrementAndGet();
+        }
+        return room && hasRoomForReplies();
     }
 
     @Override
@@ -103,7 +143,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof ChannelInputShutdownEvent) {
+        if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
             inputEnded = true;
             advance();
         }
@@ -143,13 +183,16 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         if (ending) {
             return;
         }
-        while (hasRoomForReplies() && conversation.step()) {
+        if (inputEnded) {
+            conversation.takeNoMore("the client has closed its side of the connection");
+        }
+        do {
             if (replies.size() >= FLUSH_BYTES) {
                 flush();
             }
-        }
-        if (inputEnded) {
-            conversation.withdrawWait();
+        } while (!ending && hasRoomForReplies() && conversation.step());
+        if (ending) {
+            return;
         }
         if (conversation.hasQuit() || (inputEnded && conversation.isIdle())) {
             end();
@@ -158,9 +201,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             end();
         } else {
             flushSoon();
-            channel.config().setAutoRead(wantsInput() && reserveAwaitedWord());
+            channel.config().setAutoRead(!ending && wantsInput() && reserveAwaitedWord());
         }
         watch();
+        watchWait();
+        shrinkLater();
     }
 
     /** While memory is scarce, a client must read its replies before it gets more. */
@@ -169,11 +214,19 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         return unsent == 0 || (unsent < MAX_UNSENT_BYTES && !port.memory().isAbove(Fill.HALF));
     }
 
-    /** Commands behind a wait stay in the socket, or they could fill the memory that the other parties need. */
+    /**
+     * Commands behind a wait stay in the socket, or they could fill the memory that the other parties need. Those behind a
+     * take are read while memory is plentiful, since the end of the client's input would come behind them.
+     */
     private boolean wantsInput() {
-        return conversation.mayBeWaiting()
-                ? conversation.queuedBytes() + decoder.heldBytes() + decoder.awaitedBytes() < UNCOUNTED_BYTES
-                : conversation.queuedBytes() < READ_AHEAD_BYTES;
+        if (!conversation.mayBeWaiting()) {
+            return conversation.queuedBytes() < READ_AHEAD_BYTES;
+        }
+        AnyCall wait = conversation.callUnderWay();
+        return conversation.queuedBytes() + decoder.heldBytes() + decoder.awaitedBytes() < UNCOUNTED_BYTES
+                || (wait != null
+                        && wait.takes()
+                        && port.commands().hasRoomFor(countedBytes(decoder.awaitedBytes()) - reservedBytes, Fill.HALF));
     }
 
     /**
@@ -192,7 +245,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean tryAdmit(long bytes) {
-        if (!port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
+        if (!DirectMemory.OF_NODE.hasRoomFor(bytes, Use.CLIENT)
+                || !port.commands().tryTake(bytes, bytes <= ORDINARY_WORD_BYTES ? Fill.MOST : Fill.HALF)) {
             return false;
         }
         boolean admitted = port.memory().tryTake(bytes, Fill.ALL);
@@ -215,7 +269,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void flushSoon() {
-        if (conversation.isIdle() || replies.size() >= FLUSH_BYTES) {
+        if (conversation.isIdle() || conversation.mayBeWaiting()) {
             flush();
         } else if (!flushDue && !replies.isEmpty()) {
             flushDue = true;
@@ -226,13 +280,30 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Replies that find no room are dropped with their connection. Long results were fetched only once they had some. */
     private void flush() {
-        if (!replies.isEmpty()) {
-            transferredBytes += replies.size();
-            outbox.add(replies.array(), 0, replies.size());
-            replies.clear();
-            outbox.flushTo(channel);
+        int bytes = replies.size();
+        if (bytes == 0) {
+            return;
         }
+        if (channel.isActive() && (bytes < FLUSH_BYTES || tryReserveReplies(bytes))) {
+            transferredBytes += bytes;
+            outbox.add(replies.array(), 0, bytes);
+            replies.release();
+            outbox.flushTo(channel);
+        } else {
+            replies.release();
+            ending = true;
+            channel.close();
+        }
+    }
+
+    private boolean tryReserveReplies(int bytes) {
+        long gone = Math.max(0, reservedReplyBytes - unsentBytes());
+        boolean room = DirectMemory.OF_NODE.hasRoomFor(bytes, Use.CLIENT)
+                && port.memory().tryTake(bytes - gone, Fill.ALL);
+        reservedReplyBytes += room ? bytes - gone : 0;
+        return room;
     }
 
     private void end() {
@@ -244,6 +315,45 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         flush();
         channel.config().setAutoRead(false);
         channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
+
+    private void watchWait() {
+        if (!waitCheckDue && conversation.callUnderWay() != null) {
+            waitCheckDue = true;
+            thread.after(CHECK_MILLIS, this::checkWait);
+        }
+    }
+
+    private void checkWait() {
+        waitCheckDue = false;
+        if (ending) {
+            return;
+        }
+        AnyCall underWay = conversation.callUnderWay();
+        boolean inOthersWay = reservedBytes > 0 && port.waiting().get() > 0;
+        if (underWay != null && !conversation.isAuthenticated()) {
+            lastWords = new RedisError(RedisSession.TOKEN_WITHDRAWN);
+            end();
+        } else if (!waitWatch.check(underWay, channel.config().isAutoRead() && !inOthersWay)) {
+            conversation.takeNoMore("the node has no room for all that was sent behind this call");
+        }
+        advance();
+    }
+
+    /** An idle connection is not counted, so it must hold next to nothing. */
+    private void shrinkLater() {
+        if (!shrinkDue && conversation.isIdle()) {
+            shrinkDue = true;
+            long before = transferredBytes;
+            thread.after(SHRINK_AFTER_MILLIS, () -> {
+                shrinkDue = false;
+                if (transferredBytes != before) {
+                    shrinkLater();
+                } else if (!ending && conversation.isIdle()) {
+                    conversation.shrink();
+                }
+            });
+        }
     }
 
     private long unsentBytes() {
@@ -292,10 +402,11 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
         }
         silence.restart(progress());
         slowInput.restart(progress());
+        slowOutput.restart(progress());
         nextCheck = thread.after(CHECK_MILLIS, this::checkProgress);
     }
 
-    /** Long commands are admitted a few at a time, so one that stalls must soon make way for those that wait. */
+    /** Long commands and replies are admitted a few at a time, so one that stalls must soon make way for those that wait. */
     private void checkProgress() {
         if (reservedReplyBytes > 0) {
             advance(); // Some may have been read, here or on the connections that made memory scarce.
@@ -305,7 +416,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         boolean stalledInput = slowInput.hasStalled(progress(), holdsUnfinishedInput());
+        long putOff = port.repliesPutOff().get();
+        boolean holdsUpReplies =
+                slowOutput.hasStalled(progress(), unsentBytes() > READ_AHEAD_BYTES) && putOff != repliesPutOffBefore;
+        repliesPutOffBefore = putOff;
         if (silence.hasStalled(progress(), true)
+                || holdsUpReplies
                 || (stalledInput && port.waiting().get() > 0)) {
             channel.close();
         } else {

@@ -6,6 +6,7 @@ import io.muster.server.client.RelayHost;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
  * @param commands counts their commands alone, so that a slow reader holds up no sender. Without room, one waits in its socket.
  * @param waiting how many connections have a long command that waits so
+ * @param repliesPutOff how often a long reply has been left in its group for lack of memory
  * @param pipelining how many have enough commands in line for a wave of writes
  */
 public record RedisPort(
@@ -23,6 +25,7 @@ public record RedisPort(
         Credits memory,
         Credits commands,
         AtomicInteger waiting,
+        AtomicLong repliesPutOff,
         AtomicInteger pipelining) {
     private static final long LEAST_BYTES = 96 << 20;
 
@@ -33,6 +36,7 @@ public record RedisPort(
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
+                new AtomicLong(),
                 new AtomicInteger());
     }
 

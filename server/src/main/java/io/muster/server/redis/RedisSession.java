@@ -4,12 +4,15 @@ import io.muster.ext.redis.RedisError;
 import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Resp;
 import io.muster.ext.redis.Scalars;
+import io.muster.node.flow.Credits;
+import io.muster.node.flow.Credits.Fill;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -27,13 +30,22 @@ final class RedisSession {
     private static final int MAX_RUN_COMMANDS = 256;
     private static final int MAX_RUN_BYTES = 256 << 10;
 
+    /** A call that goes beside others may hold this much: its caller, and a reply that is not long. */
+    private static final int BYTES_PER_LANE = 16 << 10;
+
+    private static final int BYTES_PER_PEEK = 8 << 10;
+
+    static final String TOKEN_WITHDRAWN = "NOAUTH the token has been withdrawn (the outcome is unknown)";
+
     private final String clusterId;
+    private final Credits memory;
+    private final Runnable afterWithdrawal;
     private final RedisCaller caller;
     private final Lanes lanes;
     private final ReadWaves waves;
     private final WriteWaves writeWaves;
     private final ConnectionCommands connectionCommands;
-    private final Deque<RedisRequest> queue = new ArrayDeque<>();
+    private Deque<RedisRequest> queue = new ArrayDeque<>();
     private @Nullable Transaction transaction;
     private @Nullable AnyCall lastCall;
     private long queuedBytes;
@@ -42,8 +54,17 @@ final class RedisSession {
     private boolean readsApart;
 
     private boolean hasQuit;
+    private @Nullable String whyNoTakes;
+    private long sideBySideBytes;
 
-    RedisSession(RedisPort port, RedisCaller caller, ByteWriter replies, Runnable onAuthenticated) {
+    RedisSession(
+            RedisPort port,
+            RedisCaller caller,
+            ByteWriter replies,
+            Runnable onAuthenticated,
+            Runnable afterWithdrawal) {
+        this.afterWithdrawal = afterWithdrawal;
+        memory = port.memory();
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
@@ -51,9 +72,7 @@ final class RedisSession {
         clusterId = port.clusterId();
         connectionCommands = new ConnectionCommands(port.authenticate(), replies, role -> {
             caller.actAs(role);
-            lanes.close(); // Their callers have the former role.
-            waves.close();
-            writeWaves.renew();
+            closeOtherCallers(); // They have the former role.
             onAuthenticated.run();
         });
     }
@@ -66,8 +85,11 @@ final class RedisSession {
     /** Answers or sends off what is next. Returns false if there is nothing that it can do now. */
     boolean step() {
         if (lastCall != null && !isBusy()) {
-            hasQuit |= lastCall.wasWithdrawn(); // The commands behind it may count on what it would have got.
+            hasQuit |= lastCall.endsConnection();
             lastCall = null;
+        }
+        if (!isBusy()) {
+            endSideBySide();
         }
         writeWaves.noteQueued(hasQuit || mayBeWaiting() ? 0 : queue.size());
         RedisRequest next = queue.peek();
@@ -83,6 +105,7 @@ final class RedisSession {
         try {
             answer(take());
         } catch (RedisError error) {
+            lastCall = null;
             reply().error(error.reply());
         }
         return true;
@@ -105,13 +128,40 @@ final class RedisSession {
         return lastCall != null && lastCall.mayWait() && isBusy();
     }
 
-    /** The client will send no more, and has probably gone. */
-    void withdrawWait() {
-        caller.withdraw();
+    @Nullable
+    AnyCall callUnderWay() {
+        return lastCall != null && lastCall.isUnderWay() ? lastCall : null;
     }
 
+    /** If the latest reply carries an item or a lease, what gives that back should it not be sent. */
+    @Nullable
+    Runnable handOverTaken() {
+        return lastCall == null ? null : lastCall.handOverTaken();
+    }
+
+    /** The client may have gone. A take that is under way is withdrawn, and none begins. */
+    void takeNoMore(String reason) {
+        whyNoTakes = reason;
+        if (lastCall != null) {
+            lastCall.withdraw(reason);
+        }
+    }
+
+    /** Whether it runs no more commands, and has answered all that it began. */
     boolean hasQuit() {
-        return hasQuit;
+        return hasQuit && !isBusy();
+    }
+
+    /** Lets go of what only a pipeline needs. It must be idle. */
+    void shrink() {
+        queue = new ArrayDeque<>();
+        closeOtherCallers();
+    }
+
+    private void closeOtherCallers() {
+        lanes.close();
+        waves.close();
+        writeWaves.renew();
     }
 
     long queuedBytes() {
@@ -119,11 +169,13 @@ final class RedisSession {
     }
 
     long heldBytes() {
-        return queuedBytes + lanes.heldBytes() + (transaction == null ? 0 : transaction.weight());
+        return queuedBytes + (transaction == null ? 0 : transaction.weight());
     }
 
     void close() {
         hasQuit = true;
+        takeNoMore("the connection has closed");
+        endSideBySide();
         caller.close();
         lanes.close();
         waves.close();
@@ -131,12 +183,13 @@ final class RedisSession {
     }
 
     private boolean isBusy() {
-        return caller.isBusy() || lanes.isBusy() || waves.isBusy() || writeWaves.isBusy();
+        return caller.isBusy() || callUnderWay() != null || lanes.isBusy() || waves.isBusy() || writeWaves.isBusy();
     }
 
     private void answerNext(byte[] reply) {
         take();
         reply().out().raw(reply);
+        hasQuit |= Arrays.equals(reply, WriteWaves.UNKNOWN);
     }
 
     private void answer(RedisRequest request) {
@@ -163,8 +216,12 @@ final class RedisSession {
             reply().status("QUEUED");
         } else if (request.keyword.equals(AnyCall.KEYWORD)) {
             connectionCommands.requireAuthentication();
-            lastCall = new AnyCall(request, clusterId);
-            lastCall.send(caller, reply());
+            lastCall = new AnyCall(request, clusterId, caller, reply(), afterWithdrawal);
+            if (whyNoTakes != null && lastCall.takes()) {
+                lastCall.withdraw(whyNoTakes);
+            } else {
+                lastCall.send();
+            }
         } else if (request.keyword.equals("muster.order")) {
             chooseOrder(request);
         } else {
@@ -216,7 +273,7 @@ final class RedisSession {
                 reply().array(steps.size());
                 copyReplies(result, reply());
             } else {
-                reply().error(AnyCall.failure(status, result));
+                fail(status, result, reply());
             }
         });
     }
@@ -247,7 +304,7 @@ final class RedisSession {
             }
             for (int left = steps.size(); left > 0; left--) {
                 take();
-                reply().error(AnyCall.failure(status, result));
+                fail(status, result, reply());
             }
         });
     }
@@ -256,7 +313,7 @@ final class RedisSession {
         Consumer<List<byte[]>> then = replies -> replies.forEach(this::answerNext);
         List<RedisScript.Step> reads = waves.choose(queue);
         List<RedisRequest> writes = reads.isEmpty() ? writeWaves.choose(queue) : List.of();
-        if (!reads.isEmpty()) {
+        if (!reads.isEmpty() && tryBeginSideBySide(reads.size() * BYTES_PER_PEEK)) {
             waves.run(reads, reply().version(), then);
         } else if (!writes.isEmpty()) {
             writeWaves.run(writes, reply().version(), then);
@@ -266,10 +323,23 @@ final class RedisSession {
 
     private boolean sendOnDifferentSlots() {
         int apart = countOnDifferentSlots();
-        if (apart > 1) {
+        boolean together = apart > 1 && tryBeginSideBySide(apart * BYTES_PER_LANE);
+        if (together) {
             sendTogether(apart);
         }
-        return apart > 1;
+        return together;
+    }
+
+    /** Without room, the commands go one after another. */
+    private boolean tryBeginSideBySide(int bytes) {
+        boolean room = memory.tryTake(bytes, Fill.HALF);
+        sideBySideBytes += room ? bytes : 0;
+        return room;
+    }
+
+    private void endSideBySide() {
+        memory.giveBack(sideBySideBytes);
+        sideBySideBytes = 0;
     }
 
     private int countOnDifferentSlots() {
@@ -296,11 +366,21 @@ final class RedisSession {
                 if (status == Status.OK) {
                     copyReplies(result, reply);
                 } else {
-                    reply.error(AnyCall.failure(status, result));
+                    fail(status, result, reply);
                 }
                 lane.done().run();
             });
         }
+    }
+
+    /** Whether a change with this answer may be missing, or take effect after the commands behind it. */
+    static boolean mayYetRun(Status status) {
+        return status.outcome() == Status.Outcome.UNKNOWN && status != Status.DROPPED;
+    }
+
+    private void fail(Status status, ByteReader message, Resp reply) {
+        reply.error(AnyCall.failure(status, message));
+        hasQuit |= mayYetRun(status);
     }
 
     /** Returns how many commands ran. */

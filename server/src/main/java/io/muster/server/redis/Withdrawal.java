@@ -6,7 +6,7 @@ import io.muster.node.relay.Session;
 import io.muster.server.client.RelayHost;
 import java.util.concurrent.Future;
 
-/** Takes back the wait of a connection that has gone, through a session of its own that outlives the connection's. */
+/** Sends a {@link Receipt}, through a session of its own that outlives the connection's. */
 final class Withdrawal implements Connection {
     /** Long enough for any failover. */
     private static final long PATIENCE_MILLIS = 30_000;
@@ -21,12 +21,11 @@ final class Withdrawal implements Connection {
         deadline = host.thread().after(PATIENCE_MILLIS, this::close);
     }
 
-    /** The frame is a copy of the call with the flag that withdraws it. */
+    /** The frame is a call with the flag that withdraws it. */
     static void send(RelayHost host, Role role, byte[] frame) {
         new Withdrawal(host, role).session.take(frame);
     }
 
-    /** The call itself gets the same answer, if anybody still listens. */
     @Override
     public void send(byte[] frames, int length) {
         host.thread().execute(this::close);

@@ -30,7 +30,7 @@ final class WriteWaves {
     /** More connections fill the log's batches by themselves, and waves would only add work and lock each other out. */
     private static final int MOST_PIPELINING = 8;
 
-    private static final byte[] UNKNOWN =
+    static final byte[] UNKNOWN =
             "-NO_ANSWER the command may have run, or may yet (the outcome is unknown)\r\n".getBytes(UTF_8);
 
     private final RedisCaller first;

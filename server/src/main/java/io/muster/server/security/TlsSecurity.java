@@ -19,7 +19,6 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -61,7 +60,8 @@ public final class TlsSecurity implements Security {
      */
     public static Security read(Path folder, Path dataFolder) {
         try {
-            TlsSecurity security = new TlsSecurity(folder, new WithdrawnTokens(dataFolder, InstantSource.system()));
+            TlsSecurity security =
+                    new TlsSecurity(folder, new WithdrawnTokens(dataFolder, WithdrawnTokens.steadyClock()));
             var _ = POLLER.scheduleWithFixedDelay(security::poll, 0, POLL_MILLIS, TimeUnit.MILLISECONDS);
             return security;
         } catch (GeneralSecurityException e) {

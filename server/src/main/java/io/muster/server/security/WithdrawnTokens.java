@@ -3,12 +3,14 @@ package io.muster.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
@@ -36,9 +38,18 @@ final class WithdrawnTokens {
         file = dataFolder.resolve("withdrawn-tokens");
         for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
             if (line.matches("\\w{64} \\d{1,18}")) {
-                millisByDigest.put(line.substring(0, 64), Long.valueOf(line.substring(65)));
+                long millis = Long.parseLong(line.substring(65));
+                // A time to come was noted by a clock that has been set back, so nothing says how long ago that was.
+                millisByDigest.put(line.substring(0, 64), millis > clock.millis() ? 0 : millis);
             }
         }
+    }
+
+    /** The system's time at the node's start, plus what has passed since, whatever is done to that clock meanwhile. */
+    static InstantSource steadyClock() {
+        Instant start = Instant.now();
+        long startNanos = System.nanoTime();
+        return () -> start.plusNanos(System.nanoTime() - startNanos);
     }
 
     void onChange(String fileName, List<String> before, List<String> after) throws GeneralSecurityException {
@@ -59,7 +70,7 @@ final class WithdrawnTokens {
     void requireNoneIn(String fileName, List<String> tokens) throws GeneralSecurityException {
         for (int i = 0; i < tokens.size(); i++) {
             Long millis = millisByDigest.get(keyOf(fileName, tokens.get(i)));
-            if (millis != null && clock.millis() - millis > GRACE.toMillis()) {
+            if (millis != null && Math.abs(clock.millis() - millis) > GRACE.toMillis()) {
                 throw new GeneralSecurityException(("token %d of %s was withdrawn, so the file may be an old copy:"
                                 + " remove it, or to accept it delete %s and restart the node")
                         .formatted(i + 1, fileName, file));
@@ -73,9 +84,17 @@ final class WithdrawnTokens {
         millisByDigest.forEach((digest, millis) -> text.append(digest + " " + millis + "\n"));
         try {
             Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".new"), text);
+            sync(next);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            sync(file.toAbsolutePath().resolveSibling("."));
         } catch (IOException e) {
             LOG.warn("The node will forget its withdrawn tokens when it restarts: {}", e.toString());
+        }
+    }
+
+    private static void sync(Path fileOrFolder) throws IOException {
+        try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+            channel.force(true);
         }
     }
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +45,17 @@ final class ArrayText {
     }
 
     static String format(NdArray array) {
+        return inPieces(array).whole();
+    }
+
+    static NumberListText inPieces(NdArray array) {
         int[] shape = array.shape();
         String sizes = Arrays.stream(shape).mapToObj(String::valueOf).collect(Collectors.joining("x", "", ":"));
-        return IntStream.range(0, Array.getLength(array.elements()))
-                .mapToObj(i -> String.valueOf(Array.get(array.elements(), i)))
-                .collect(Collectors.joining(",", array.type() + ":" + (shape.length == 1 ? "" : sizes), ""));
+        Object elements = array.elements();
+        return new NumberListText(
+                array.type() + ":" + (shape.length == 1 ? "" : sizes),
+                Array.getLength(elements),
+                i -> String.valueOf(Array.get(elements, i)));
     }
 
     static Map<String, Object> toJson(NdArray array) {

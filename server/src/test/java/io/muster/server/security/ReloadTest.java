@@ -103,6 +103,18 @@ class ReloadTest {
     }
 
     @Test
+    void aTokenThatWasWithdrawnWhileTheClockWasAheadStaysWithdrawn() throws IOException {
+        now = now.plusSeconds(9 * 3600);
+        write("worker.tokens", NEXT + "\n");
+        settle();
+        now = now.minusSeconds(8 * 3600);
+        write("worker.tokens", first + "\n");
+        settle();
+        assertThat(security.roleOf(first)).isNull();
+        assertThatThrownBy(this::startNode).hasMessageContaining("was withdrawn");
+    }
+
+    @Test
     void aFileThatIsCaughtBetweenTwoLinesWithdrawsNothingForGood() throws IOException {
         write("worker.tokens", NEXT + "\n");
         settle();

@@ -1,0 +1,151 @@
+package io.muster.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.relay.Role;
+import io.muster.node.wire.CallSection;
+import io.muster.node.wire.Envelopes;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallView;
+import io.muster.protocol.Status;
+import io.muster.protocol.Values;
+import io.muster.server.net.Address;
+import io.muster.server.net.Transport;
+import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.RedisPort;
+import io.muster.state.records.Envelope;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** One Redis connection, with the test in the place of its groups. */
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RedisConnectionTest {
+    private static final String TAKE = "MUSTER.CALL queue jobs take\r\n";
+
+    private final Endpoint node = new Endpoint("test", 0, PeerNetwork.Bounds.forMemory(0), Transport.best());
+    private volatile boolean revoked;
+    private Socket client;
+    private Channel channel;
+
+    private record Forwarded(long tag, CallView call) {}
+
+    @BeforeEach
+    void connect() throws Exception {
+        RedisPort port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0);
+        CompletableFuture<Channel> accepted = new CompletableFuture<>();
+        Address address = Endpoint.freeAddress();
+        new Acceptor(node.host.thread(), socket -> {
+                    port.adopt(socket, node.host);
+                    node.host.thread().loop().register(socket);
+                    accepted.complete(socket);
+                })
+                .bind(address, Transport.best());
+        client = new Socket(address.host(), address.port());
+        channel = accepted.get();
+    }
+
+    @AfterEach
+    void close() throws IOException {
+        client.close();
+        node.close();
+    }
+
+    @Test
+    void aTakeThatTheNodeTurnedBackIsNotMadeAgainOnceItsClientHasClosed() throws Exception {
+        node.serving = false;
+        send(TAKE);
+        client.shutdownOutput();
+        assertThat(rest()).startsWith("-WITHDRAWN");
+        assertThat(node.forwarded).isEmpty();
+    }
+
+    @Test
+    void theEndOfTlsWithdrawsATake() throws Exception {
+        send(TAKE);
+        next();
+        channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS);
+        Forwarded withdrawal = next();
+        assertThat(withdrawal.call.isWithdrawal()).isTrue();
+        answer(withdrawal, Status.WITHDRAWN.result(""));
+        assertThat(rest()).startsWith("-WITHDRAWN");
+    }
+
+    @Test
+    void aWithdrawnTokenEndsAWaitAndItsItemIsPutBack() throws Exception {
+        send(TAKE);
+        next();
+        revoked = true;
+        assertThat(rest()).startsWith("-NOAUTH");
+        answer(next(), Values.result("job"));
+        assertThat(next().call.method().toString()).isEqualTo("put");
+    }
+
+    @Test
+    void aResultThatComesAfterItsTokenWasWithdrawnIsNotShown() throws Exception {
+        send("MUSTER.CALL value model await\r\n");
+        Forwarded wait = next();
+        revoked = true;
+        answer(wait, Values.result("secret"));
+        assertThat(rest()).startsWith("-NOAUTH").doesNotContain("secret");
+    }
+
+    @Test
+    void theKernelLooksForTheClientOfAWaitingTakeWithinTenSeconds() throws Exception {
+        send(TAKE);
+        Forwarded take = next();
+        while (secondsToFindSilence() > 8) {
+            Thread.sleep(20);
+        }
+        answer(take, Values.result("job"));
+        while (secondsToFindSilence() <= 8) {
+            Thread.sleep(20);
+        }
+        assertThat(channel.config().getOption(EpollChannelOption.TCP_USER_TIMEOUT))
+                .isZero();
+    }
+
+    @Test
+    void nothingRunsBehindAChangeWhoseOutcomeIsUnknown() throws Exception {
+        send("INCR first\r\nINCR second\r\n");
+        answer(next(), Status.EXPIRED.result("too old"));
+        assertThat(rest()).matches("-EXPIRED[^\r]*\r\n");
+        assertThat(node.forwarded).isEmpty();
+    }
+
+    private int secondsToFindSilence() {
+        return channel.config().getOption(EpollChannelOption.TCP_KEEPIDLE)
+                + channel.config().getOption(EpollChannelOption.TCP_KEEPINTVL)
+                        * channel.config().getOption(EpollChannelOption.TCP_KEEPCNT);
+    }
+
+    private Forwarded next() throws InterruptedException {
+        CallSection section = node.forwarded.poll(20, SECONDS);
+        assertThat(section).as("the next call").isNotNull();
+        Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
+        assertThat(calls.next()).isTrue();
+        return new Forwarded(calls.tag(), calls.parseInto(new Envelope()).call());
+    }
+
+    private void answer(Forwarded call, byte[] result) {
+        byte[] batch = new ByteWriter().i64(call.tag).blob(result).toArray();
+        node.host.thread().execute(() -> node.host.relay().onReplies(batch, 0, batch.length, () -> {}));
+    }
+
+    private void send(String commands) throws IOException {
+        client.getOutputStream().write(commands.getBytes(UTF_8));
+    }
+
+    private String rest() throws IOException {
+        return new String(client.getInputStream().readAllBytes(), UTF_8);
+    }
+}

@@ -1,0 +1,193 @@
+package io.muster.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
+import io.muster.client.Muster;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
+import io.muster.protocol.Frames;
+import io.muster.protocol.Operation;
+import io.muster.server.net.Address;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Replies that together are far more than a small node could hold. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class BuffersIT {
+    @TempDir
+    Path scratch;
+
+    private final List<Socket> sockets = new ArrayList<>();
+    private LocalCluster cluster;
+    private Muster muster;
+    private String redis;
+
+    @AfterEach
+    void theNodeLives() throws Exception {
+        boolean lives = cluster.node(0).isRunning();
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        muster.close();
+        cluster.delete();
+        assertThat(lives).as("the node lives").isTrue();
+    }
+
+    @Test
+    void idleRedisConnectionsKeepNoReplies() throws Exception {
+        start("");
+        muster.value("model").set(bytesOf(900_000));
+        for (int i = 0; i < 400; i++) {
+            assertThat(bulkLength(say("GET model").getInputStream())).isEqualTo(900_000);
+        }
+    }
+
+    @Test
+    void slowRedisReadersGetTheirRepliesInTurn() throws Exception {
+        start("");
+        muster.value("model").set(bytesOf(8_000_000));
+        for (int i = 0; i < 60; i++) {
+            say("GET model");
+        }
+        Thread.sleep(1000);
+        try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<Integer>> lengths = sockets.stream()
+                    .map(socket -> readers.submit(() -> bulkLength(socket.getInputStream())))
+                    .toList();
+            for (Future<Integer> length : lengths) {
+                assertThat(length.get()).isEqualTo(8_000_000);
+            }
+        }
+    }
+
+    @Test
+    void redisClientsThatDoNotReadMakeWayForOneThatDoes() throws Exception {
+        start("");
+        muster.value("model").set(bytesOf(12_000_000));
+        for (int i = 0; i < 7; i++) {
+            assertThat(say("GET model").getInputStream().read()).isEqualTo('$');
+        }
+        Socket reader = say("GET model");
+        reader.setSoTimeout(25_000);
+        assertThat(bulkLength(reader.getInputStream())).isEqualTo(12_000_000);
+    }
+
+    @Test
+    void longRepliesToCommandsThatGoTogetherComeInOrder() throws Exception {
+        start("");
+        StringBuilder pipeline = new StringBuilder("MUSTER.ORDER KEY");
+        for (int i = 0; i < 60; i++) {
+            muster.value("tree" + i).set(bytesOf(980_000 + i));
+            pipeline.append("\r\nGET tree").append(i);
+        }
+        InputStream replies = new BufferedInputStream(say(pipeline.toString()).getInputStream());
+        assertThat(line(replies)).isEqualTo("+OK");
+        for (int i = 0; i < 60; i++) {
+            assertThat(bulkLength(replies)).isEqualTo(980_000 + i);
+        }
+    }
+
+    @Test
+    void anArrayWhoseTextIsTooLongIsRefusedAndStaysInItsQueue() throws Exception {
+        start("");
+        float[] weights = new float[3_500_000];
+        Arrays.fill(weights, 0.12345678f);
+        muster.value("weights").set(weights);
+        assertThat(line(say("MUSTER.CALL value weights get").getInputStream())).startsWith("-TOO_LARGE");
+        muster.value("weights").set(Arrays.copyOf(weights, 2_000_000));
+        assertThat(bulkLength(say("MUSTER.CALL value weights get").getInputStream()))
+                .isEqualTo("float32:".length() + 2_000_000 * "0.12345678,".length() - 1);
+
+        muster.value("weights").delete();
+        muster.call("queue", "models", "put", weights);
+        assertThat(line(say("MUSTER.CALL queue models take").getInputStream())).startsWith("-TOO_LARGE");
+        assertThat(Arrays.equals(
+                        (float[]) muster.awaitAsync("queue", "models", "take").join(), weights))
+                .isTrue();
+    }
+
+    @Test
+    void frozenWorkersStayWithinTheLimitOfDirectMemory() throws Exception {
+        start("-XX:MaxDirectMemorySize=48m");
+        ByteWriter frames = new ByteWriter();
+        int begun = Frames.begin(frames, Frames.HELLO);
+        frames.i32(Frames.MAGIC).varint(Frames.VERSION).text("").endSection(begun);
+        begun = Frames.begin(frames, Frames.CALL);
+        CallHeader.unrecorded(frames.varint(1), 0, CallHeader.DEFAULT_NAMESPACE);
+        Operation.begin(frames, "value", "model", "get").endSection(begun);
+        muster.value("model").set(bytesOf(1_000_000));
+        for (int i = 0; i < 200; i++) {
+            connect(cluster.node(0).address()).getOutputStream().write(frames.toArray());
+        }
+        Thread.sleep(2000);
+        assertThat(cluster.node(0).isRunning()).isTrue();
+        assertThat(muster.counter("calls").addAndGet(1)).isEqualTo(1);
+    }
+
+    private void start(String flags) throws Exception {
+        Path folder = scratch.resolve("cluster");
+        new Shell(scratch)
+                .with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx256m " + flags)
+                .run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", folder)
+                .succeeds();
+        cluster = LocalCluster.open(folder);
+        muster = cluster.client().connect();
+        redis = cluster.view().map().member(0).resp();
+    }
+
+    private static byte[] bytesOf(int length) {
+        byte[] bytes = new byte[length];
+        Arrays.fill(bytes, (byte) -1);
+        return bytes;
+    }
+
+    private Socket say(String lines) throws IOException {
+        Socket socket = connect(redis);
+        socket.getOutputStream().write((lines + "\r\n").getBytes(UTF_8));
+        return socket;
+    }
+
+    private Socket connect(String address) throws IOException {
+        Socket socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(64 << 10);
+        socket.setSoTimeout(120_000);
+        socket.connect(new InetSocketAddress(
+                Address.parse(address).host(), Address.parse(address).port()));
+        return socket;
+    }
+
+    /** Reads a whole bulk string. */
+    private static int bulkLength(InputStream in) throws IOException {
+        String head = line(in);
+        assertThat(head).startsWith("$");
+        int length = Integer.parseInt(head.substring(1));
+        in.skipNBytes(length + 2);
+        return length;
+    }
+
+    private static String line(InputStream in) throws IOException {
+        StringBuilder line = new StringBuilder();
+        for (int next = in.read(); next >= 0 && next != '\n'; next = in.read()) {
+            line.append((char) next);
+        }
+        return line.toString().strip();
+    }
+}

@@ -1,0 +1,175 @@
+package io.muster.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.cli.local.LocalCluster;
+import io.muster.cli.local.SparePorts;
+import io.muster.client.Muster;
+import io.muster.server.net.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A Redis client that has gone keeps nothing from the others. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RedisTakesIT {
+    private static final String WITHDRAWN = "-WITHDRAWN [^\r]+\r\n";
+
+    @TempDir
+    static Path scratch;
+
+    private static LocalCluster cluster;
+    private static Muster muster;
+
+    @BeforeAll
+    static void startNode() throws Exception {
+        Path folder = scratch.resolve("cluster");
+        new Shell(scratch)
+                .with("MUSTER_JAVA_OPTS", "-Xms64m -Xmx256m")
+                .run("local start --nodes 1 --port", SparePorts.reserve(), "--dir", folder)
+                .succeeds();
+        cluster = LocalCluster.open(folder);
+        muster = cluster.client().connect();
+    }
+
+    @AfterAll
+    static void deleteCluster() throws IOException {
+        muster.close();
+        cluster.delete();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"take", "poll"})
+    void noTakeBeginsBehindAWaitOnceTheClientHasClosed(String method) throws IOException {
+        muster.call("latch", "before-" + method, "init", 1);
+        muster.call("queue", method, "put", "job");
+        try (Socket gone = send("MUSTER.CALL latch before-%s await\r\nMUSTER.CALL queue %1$s %1$s".formatted(method))) {
+            gone.shutdownOutput();
+            muster.latch("before-" + method).countDown();
+            assertThat(rest(gone)).doesNotContain("job").containsPattern(WITHDRAWN);
+        }
+        assertThat(muster.call("queue", method, "size")).isEqualTo(1L);
+    }
+
+    @Test
+    void whatATakeGetsAsItsClientClosesIsGivenBack() throws IOException {
+        muster.call("queue", "raced", "put", "job");
+        muster.call("semaphore", "raced-permits", "init", 1);
+        int withdrawn = 0;
+        for (int i = 0; i < 20; i++) {
+            try (Socket gone = send("MUSTER.CALL queue raced take")) {
+                gone.shutdownOutput();
+                if (rest(gone).matches(WITHDRAWN)) {
+                    withdrawn++;
+                } else {
+                    muster.call("queue", "raced", "put", "job");
+                }
+            }
+            try (Socket gone = send("MUSTER.CALL semaphore raced-permits acquire 1")) {
+                gone.shutdownOutput();
+                String reply = rest(gone);
+                if (!reply.matches(WITHDRAWN)) {
+                    muster.call(
+                            "semaphore",
+                            "raced-permits",
+                            "release",
+                            Long.valueOf(reply.substring(1).strip()));
+                }
+            }
+            assertThat(muster.call("queue", "raced", "size")).isEqualTo(1L);
+            assertThat(muster.call("semaphore", "raced-permits", "available")).isEqualTo(1L);
+        }
+        assertThat(withdrawn).isPositive();
+    }
+
+    @Test
+    void aCloseIsSeenBehindALongPipeline() throws IOException {
+        try (Socket gone = send("MUSTER.CALL queue long take\r\n" + set(8_000_000))) {
+            gone.shutdownOutput();
+            assertThat(rest(gone)).matches(WITHDRAWN).contains("closed");
+        }
+    }
+
+    @Test
+    void aTakeWithMoreBehindItThanTheNodeReadsIsWithdrawn() throws IOException {
+        try (Socket blind = send("MUSTER.CALL queue longer take")) {
+            CompletableFuture<Void> sending = CompletableFuture.runAsync(
+                    () -> {
+                        try {
+                            blind.getOutputStream()
+                                    .write(set(15_000_000).repeat(4).getBytes(UTF_8));
+                        } catch (IOException _) {
+                            // The node has closed the connection, as it should.
+                        }
+                    },
+                    Thread::startVirtualThread);
+            assertThat(sending).succeedsWithin(30, TimeUnit.SECONDS);
+        }
+        muster.call("queue", "longer", "put", "job");
+        assertThat(muster.call("queue", "longer", "size")).isEqualTo(1L);
+    }
+
+    @Test
+    void anItemThatNeverLeftTheNodeIsGivenBack() throws IOException {
+        muster.call("queue", "unread", "put", "x".repeat(12_000_000));
+        try (Socket gone = send("MUSTER.CALL queue unread take")) {
+            assertThat(gone.getInputStream().read()).isEqualTo('$');
+        }
+        assertThat(muster.awaitAsync("queue", "unread", "take").thenApply(item -> ((String) item).length()))
+                .succeedsWithin(30, TimeUnit.SECONDS)
+                .isEqualTo(12_000_000);
+    }
+
+    @Test
+    void aNamedTakeOutlivesTheWithdrawalOfItsEarlierConnection() throws Exception {
+        String take = "MUSTER.CALL CLIENT ada SEQ 1 queue named take";
+        try (Socket first = send(take);
+                Socket second = send("PING\r\n" + take)) {
+            assertThat(second.getInputStream().readNBytes(7)).asString(UTF_8).isEqualTo("+PONG\r\n");
+            muster.call("queue", "named", "poll"); // It follows both takes through the log.
+            first.shutdownOutput();
+            assertThat(rest(first)).matches(WITHDRAWN);
+            muster.call("queue", "named", "put", "job");
+            assertThat(second.getInputStream().readNBytes(9)).asString(UTF_8).isEqualTo("$3\r\njob\r\n");
+        }
+    }
+
+    /** To the node, a client that neither reads nor writes is just what a frozen one is. */
+    @Test
+    @ExpectedToFail("a frozen Redis client cannot be told from one that waits, so its take stays")
+    void theTakeOfAFrozenClientIsWithdrawnWithinTenSeconds() throws Exception {
+        try (Socket _ = send("MUSTER.CALL queue frozen take")) {
+            Thread.sleep(10_500);
+            muster.call("queue", "frozen", "put", "job");
+            assertThat(muster.call("queue", "frozen", "size")).isEqualTo(1L);
+        }
+    }
+
+    private static String set(int bytes) {
+        return "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$" + bytes + "\r\n" + "x".repeat(bytes) + "\r\n";
+    }
+
+    private static Socket send(String lines) throws IOException {
+        int port = Address.parse(cluster.view().map().member(0).resp()).port();
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write((lines.strip() + "\r\n").getBytes(UTF_8));
+        return socket;
+    }
+
+    private static String rest(Socket socket) throws IOException {
+        return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+}
