@@ -246,9 +246,9 @@ class CombiningStoriesTest extends CombiningStory {
         assertThat(timesReached(Moment.COMBINED_NOT_NEW)).isZero();
     }
 
-    /** Two sparse calls of 9 MB each add up to 64 MiB of dense vectors. They are too large for the history's model. */
+    /** Two sparse calls of 9 MB each would add up to 64 MiB of dense vectors. They are too large for the history's model. */
     @Test
-    void aTotalThatWouldFitNoPacketIsDroppedAndItsMembersRunAllTheSame() {
+    void callsWhoseTotalWouldFitNoPacketAreNotAddedUpAndRunAllTheSame() {
         int[] indices = IntStream.range(0, 190_000).map(i -> 11 * i).toArray();
         SparseLongs sparse = new SparseLongs(
                 2 << 20,
@@ -268,7 +268,8 @@ class CombiningStoriesTest extends CombiningStory {
                 .toList());
         world.runFor(MILLISECOND / 10); // They have only asked for room, which is granted now.
         assertAllSucceed(together(() -> merges));
-        assertThat(counted(MEMBERS_SENT_BACK)).isPositive();
+        assertThat(counted(COMBINED_CALLS_SENT)).isEqualTo(2);
+        assertThat(counted(MEMBERS_SENT_BACK)).isZero();
         assertThat(largestPacket[0]).isLessThan(CombinedView.MAX_BYTES);
         SimulatedClient reader = workers.getFirst();
         assertReturns(
