@@ -11,15 +11,16 @@ two-runs-under-quota-double-call.
 that no run had made that call or any later one. A group noticed otherwise only if the floor had risen by one.
 
 **Fix.** The client first asks every group how many changes it has recorded under the floor, and goes on only if those are all its own. It
-then goes round again, and each group refuses any further change under that floor. A record has a mark, so that reads are not counted.
+then goes round again, and each group holds up any further change under that floor. If the save does not come, the node of a call that is
+held up lifts the fence, first in the checkpoint's group, which then refuses that save. A record has a mark, so that reads are not
+counted.
 
 **What else was considered.** Recording the refusal as final in the call's own group does not stop a twin that skips a read, or catch a
 rerun that adds a change. Comparing the highest numbers fails for the same rerun, and counting does not. Keeping every object's count in
-the checkpoint needs no walk, but a group cannot then tell which records to free. A fence cannot be taken down without ballots in every
-header, so the client asks before it fences.
+the checkpoint needs no walk, but a group cannot then tell which records to free. The first fence stayed up and answered `NO_ROOM`.
+Generated programs showed that a run which died before its save then wedged any rerun that only waited for room.
 
 **Cost.** Two calls to every group, one after another, and a client's entry in each. The checkpoint is refused where it would be unsafe,
-and also for a rerun that skipped a change. If a run dies between its fence and its save, the next gets `NO_ROOM` until it saves a
-checkpoint there.
+and also for a rerun that skipped a change. If a run dies between its fence and its save, the next waits up to three seconds.
 
-**Tests.** `RerunsTest`, `FencesTest`, and the traces of checkpoints after `NO_ROOM`.
+**Tests.** `RerunsTest`, `FencesTest`, `FenceStoriesTest`, and the traces of checkpoints after `NO_ROOM`.

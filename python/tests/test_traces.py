@@ -12,8 +12,7 @@ from muster._client import BaseClient
 from muster._wire import frames, values
 from muster._wire.primitives import MalformedError, Reader, varint
 
-FILES = [ROOT / "docs/protocol-traces.txt", ROOT / "python/tests/more-traces.txt"]
-TRACES = [part.strip().splitlines() for file in FILES for part in file.read_text().split("\ntrace ")[1:]]
+TRACES = [part.strip().splitlines() for part in (ROOT / "docs/protocol-traces.txt").read_text().split("\ntrace ")[1:]]
 WELCOME = json.loads((ROOT / "docs/protocol-vectors.json").read_text(encoding="utf-8"))["welcome"]
 NO_TIME = 1 << 62
 

@@ -38,6 +38,7 @@ class Status(IntEnum):
     RESEND_ALONE = 69
     REPEATED = 70
     LOCKED = 71
+    FENCED = 72
 
 
 FIRST_UNKNOWN = 32

@@ -264,6 +264,8 @@ class Engine:
         elif wanted is not None and wanted != self.home.cluster_id:
             message = f"the namespace is in cluster {wanted}, not {self.home.cluster_id}"
             self.tracker.answered(call, Result(Status.NO_NAMESPACE, message))
+        elif self.tracker.is_dropped and call.identity == "program order":
+            self.tracker.answered(call, Result(Status.DROPPED, "the namespace has been dropped"))
         else:
             return False
         return True

@@ -213,7 +213,7 @@ class ProgramOrder:
         refused, *others = self._unsettled.values()
         if not others and refused.found_no_room and not refused.is_repeated_by(request):
             call = self._unsettled[refused.sequence] = Call("program order", request)
-            call.sequence, call.positions = refused.sequence, refused.positions
+            call.sequence, call.positions, call.nonce = refused.sequence, refused.positions, refused.nonce
             self._follow(call, self._numbering.positions.floor)
 
     def _fresh(self, request: Request[Any]) -> Call:

@@ -20,17 +20,22 @@ class Survey:
         self._name, self._floor, self._own_changes = name, floor, own_changes
         self._fences = False
         self._slot = self._changes = 0
+        #: The save gives it as its attempt, and is refused if a node has lifted the fence meanwhile.
+        self.ballot = 0
 
     def next_call(self) -> Call:
         method = "fence" if self._fences else "changes"
-        operation = frames.operation(frames.target("$range", str(self._slot)), method, (self._name, self._floor))
+        arguments = (self._name, self._floor, self.ballot) if self._fences else (self._name, self._floor)
+        operation = frames.operation(frames.target("$range", str(self._slot)), method, arguments)
         call = Call("generated" if self._fences else "none", Request("checkpoint", Options(), operation))
         call.survey = self
         return call
 
-    def is_done_after(self, changes: int, end: int) -> bool:
+    def is_done_after(self, changes: int, end: int, ballot: int) -> bool:
         """Takes one group's answer."""
         self._changes, self._slot = self._changes + changes, end
+        if not self._fences:
+            self.ballot = max(self.ballot, ballot)
         if self._changes > self._own_changes:
             raise DidNotHappenError(
                 Status.CONFLICT,

@@ -30,6 +30,8 @@ class RequestTracker:
         self.ledger = Ledger()
         #: Whether a caller has been left without the outcome of a named call, which it may repeat to find out.
         self.left_in_doubt = False
+        #: A dropped namespace hides how far a chain got in other runs, so no later position can be trusted.
+        self.is_dropped = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
         self._arrivals = Arrivals(self.ledger)
@@ -240,6 +242,7 @@ class RequestTracker:
                 self.program.survey_ended()
                 given_up = self.program.unsettled()
                 following = self.program.checkpoint(request, after_survey=True)
+                following.nonce = call.survey.ballot.to_bytes(4, "little")
                 for unmade in given_up:
                     self.ledger.remove(unmade)
             else:
@@ -313,6 +316,7 @@ class RequestTracker:
         elif call.identity == "program order":
             settled = result is not None and outcomes.uses_up_position(call, result.status)
             call.found_no_room = result is not None and result.status is Status.NO_ROOM
+            self.is_dropped |= result is not None and result.status is Status.DROPPED and bool(call.links)
             self.program.ended(call, settled)
             for follower in call.followers:
                 unanswered = next((first for first in follower.prerequisites if first.stage == "over"), None)

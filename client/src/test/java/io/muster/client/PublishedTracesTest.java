@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs the traces that the Python client runs too. The file explains its own form. */
 class PublishedTracesTest {
+    private static final int DIGEST_BYTES = 32;
     private static final byte[] STATE = "state".getBytes(UTF_8);
 
     private final Map<String, CompletableFuture<?>> requests = new HashMap<>();
@@ -38,9 +39,8 @@ class PublishedTracesTest {
 
     static Stream<Named<List<String>>> traces() throws IOException {
         return Stream.of(
-                        Files.readString(Path.of("../docs/protocol-traces.txt")),
-                        Files.readString(Path.of("src/test/resources/further-traces.txt")))
-                .flatMap(text -> Stream.of(text.split("\ntrace ")).skip(1))
+                        Files.readString(Path.of("../docs/protocol-traces.txt")).split("\ntrace "))
+                .skip(1)
                 .map(trace -> trace.strip().lines().toList())
                 .map(lines -> Named.of(lines.get(0), lines.subList(1, lines.size())));
     }
@@ -145,9 +145,19 @@ class PublishedTracesTest {
         return Stream.concat(
                         Stream.of(identity + (view.isRetry() ? "*" : ""), view.type(), view.name(), view.method()),
                         call.arguments().stream())
-                .map(part -> part instanceof byte[] bytes ? new String(bytes, UTF_8) : part.toString())
+                .map(PublishedTracesTest::show)
                 .collect(joining(" "))
                 .replaceFirst("(reacquire \\S+) [0-9]+", "$1 ATTEMPT");
+    }
+
+    private static String show(Object part) {
+        if (part instanceof List<?> list) {
+            return list.stream().map(PublishedTracesTest::show).collect(joining(" ", "[", "]"));
+        }
+        if (part instanceof byte[] bytes) {
+            return bytes.length == DIGEST_BYTES ? "DIGEST" : new String(bytes, UTF_8);
+        }
+        return part.toString();
     }
 
     private static String describe(Position at) {

@@ -54,7 +54,9 @@ public enum Status {
     /** Between nodes only: the answer that follows is from the call's record, though it was sent as new. */
     REPEATED(70, Outcome.SEND_AGAIN),
     /** Between nodes only: the object is locked, most likely for a few milliseconds. */
-    LOCKED(71, Outcome.SEND_AGAIN);
+    LOCKED(71, Outcome.SEND_AGAIN),
+    /** Between nodes only: the call's client has been behind a fence for long. The message is the fence's ballot. */
+    FENCED(72, Outcome.SEND_AGAIN);
 
     /** What a caller may conclude. Codes 1-31, 32-63 and 64 up fall in the last three classes. */
     public enum Outcome {

@@ -269,6 +269,11 @@ final class Call {
         nonce = number;
     }
 
+    void continueAttemptOf(Call other) {
+        hasAttempt = other.hasAttempt;
+        nonce = other.nonce;
+    }
+
     /** Its copies so far are bound by a withdrawal. */
     void endAttempt() {
         hasAttempt = false;

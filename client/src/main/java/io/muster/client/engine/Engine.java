@@ -33,6 +33,7 @@ public final class Engine {
 
     private static final Result CLOSED = new Result(Status.NOT_SENT, null, "the client is closed");
     private static final Result SPOILED = new Result(Status.NO_ANSWER, null, LentArrayChangedException.MESSAGE);
+    private static final Result DROPPED = new Result(Status.DROPPED, null, "the namespace has been dropped");
     private static final long UNKNOWN_NAMESPACE = -1;
 
     final Shortcuts shortcuts;
@@ -388,6 +389,8 @@ public final class Engine {
             } else if (request != null && request.clusterId != null && !request.clusterId.equals(home.clusterId())) {
                 String message = "the namespace is in cluster " + request.clusterId + ", not " + home.clusterId();
                 tracker.answered(call, new Result(Status.NO_NAMESPACE, null, message), now);
+            } else if (tracker.isDropped && call.identity == Call.Identity.PROGRAM_ORDER) {
+                tracker.answered(call, DROPPED, now);
             } else if (call.payload.isSpoiled()) {
                 tracker.answered(call, SPOILED, now);
             } else if (call.needsStamp() && channel.clusterTimeAge(now) > STAMP_LIFE) {

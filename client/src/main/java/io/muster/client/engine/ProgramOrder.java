@@ -173,7 +173,7 @@ final class ProgramOrder {
     }
 
     /** No run will ever make the calls that found no room, so the checkpoint takes their place. */
-    Call saveBehindFence(Request<?> request) {
+    Call saveBehind(Fence fence, Request<?> request) {
         deciding = null;
         CarriedChains more = carried.copy();
         for (Call call : unsettled.values()) {
@@ -191,7 +191,9 @@ final class ProgramOrder {
         carried = more;
         unsettled.clear();
         numbering = new Numbering(numbering.positions.floor, sequence);
-        return beginFloor(number(request), sequence + 1);
+        Call save = number(request);
+        save.beginAttempt(fence.ballot());
+        return beginFloor(save, sequence + 1);
     }
 
     void fenceFailed() {
@@ -261,6 +263,7 @@ final class ProgramOrder {
             Call call = new Call(Call.Identity.PROGRAM_ORDER, request);
             call.sequence = refused.sequence;
             call.positions = refused.positions;
+            call.continueAttemptOf(refused);
             numbering.follow(call);
             unsettled.put(call.sequence, call);
         }

@@ -31,6 +31,9 @@ final class RequestTracker {
     /** Whether a caller has been left without the outcome of a call that it may repeat to find out. */
     private boolean leftInDoubt;
 
+    /** A dropped namespace hides how far a chain got in other runs, so no later position can be trusted in the groups that still serve it. */
+    boolean isDropped;
+
     RequestTracker(Settings settings, Calls calls) {
         program = new ProgramOrder(settings.clientName());
         defaultDeadline = Time.nanos(Objects.requireNonNullElse(settings.deadline(), USUAL_DEADLINE));
@@ -239,7 +242,7 @@ final class RequestTracker {
         request.detachFrom(call);
         calls.remove(call);
         try {
-            join(request, launch(fence.isUp() ? program.saveBehindFence(request) : fence.nextCall(), request));
+            join(request, launch(fence.isUp() ? program.saveBehind(fence, request) : fence.nextCall(), request));
         } catch (DidNotHappenException e) { // Its state is too large.
             finish(request, null, e);
         }
@@ -328,6 +331,7 @@ final class RequestTracker {
             boolean settled = result != null && result.settles(call);
             call.foundNoRoom = result != null && result.status() == Status.NO_ROOM;
             program.ended(call, settled);
+            isDropped |= result != null && result.status() == Status.DROPPED && call.payload instanceof Chain;
             if (!settled) {
                 failFollowers(call);
                 return;

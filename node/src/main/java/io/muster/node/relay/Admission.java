@@ -91,7 +91,7 @@ final class Admission {
         if (isForNode(call)) {
             return null;
         }
-        if (call.isSystem() && !role.isNode() && !Fences.handles(call)) {
+        if (call.isSystem() && !role.isNode() && !Fences.isForWorkers(call)) {
             if (!isPublic(call)) {
                 return Status.DENIED.result(
                         "only nodes may call " + call.type() + " " + call.name() + " " + call.method());
@@ -172,7 +172,7 @@ final class Admission {
 
     /** Of the system's calls, a run has only its workers' fences, and those by which a client finds its namespace. */
     private static boolean isWithin(Role.Run run, CallView call) {
-        if (!call.isSystem() || Fences.handles(call)) {
+        if (!call.isSystem() || Fences.isForWorkers(call)) {
             return call.namespace() == run.generation();
         }
         return call.isRead()

@@ -11,6 +11,7 @@ import io.muster.protocol.Status;
 import io.muster.state.apply.WaitLeases;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -160,6 +161,8 @@ final class CallRunner {
         budget.count(status);
         if (!(found instanceof ClientCall call)) {
             combiner.onReply((PendingTotal) found, status);
+        } else if (status == Status.FENCED) {
+            onFenced(call, Long.parseLong(new String(bytes, offset + 1, length - 1, StandardCharsets.UTF_8)));
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
             onNoResult(call, status);
         } else {
@@ -241,6 +244,13 @@ final class CallRunner {
         } else {
             end(call, bytes, offset, length);
         }
+    }
+
+    private void onFenced(ClientCall call, long ballot) {
+        long tag = call.tag;
+        sender.defer(call);
+        CallView fenced = new CallView().wrap(call.bytes, call.offset, call.length);
+        FenceLifting.begin(relay.tasks, fenced, ballot, refusal -> onReply(tag, refusal, 0, refusal.length));
     }
 
     private void onNoResult(ClientCall call, Status status) {

@@ -14,16 +14,25 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.records.Client;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A checkpoint after {@code NO_ROOM} is at a place where other runs save none, so it is safe only if none of them has made a
  * change that this run has not, or ever will. The worker learns that from every group, by two methods of {@code $range} in
- * its own namespace. Both take its name and floor, and give the changes recorded under that floor and the group's end.
- * {@code changes} only reads, and {@code fence} also stops further ones.
+ * its own namespace. {@code changes NAME FLOOR} gives the changes recorded under that floor, the group's end and its next
+ * ballot. {@code fence NAME FLOOR BALLOT} also stops further ones.
+ *
+ * <p>The worker may die before it saves. So a node whose call has met a fence for long lifts it, by {@code $lift NAME FLOOR
+ * BALLOT}: first in the checkpoint's group, which from then on refuses that save, and then in the call's.
  */
 public final class Fences {
+    public static final String LIFT_METHOD = "$lift";
+
     private static final String ASK_METHOD = "changes";
     private static final String FENCE_METHOD = "fence";
+
+    /** Longer than a live worker usually takes to save. If it takes longer, its checkpoint may fail. */
+    private static final long PATIENCE_MILLIS = 3000;
 
     private final GroupNamespaces namespaces;
     private final Floors floors;
@@ -35,7 +44,21 @@ public final class Fences {
         this.account = account;
     }
 
-    public static boolean handles(CallView call) {
+    static boolean handles(CallView call) {
+        return isForWorkers(call)
+                || (RangeMethods.handles(call)
+                        && !call.isRead()
+                        && call.method().toString().equals(LIFT_METHOD));
+    }
+
+    /** What a change that meets the client's fence is told. */
+    static byte[] turnBack(Client client, long now) {
+        return now - client.touchedAt < PATIENCE_MILLIS
+                ? Status.LATER.result("another run is saving a checkpoint")
+                : Status.FENCED.result(Long.toString(client.ballot()));
+    }
+
+    public static boolean isForWorkers(CallView call) {
         return RangeMethods.handles(call) && call.method().toString().equals(call.isRead() ? ASK_METHOD : FENCE_METHOD);
     }
 
@@ -50,12 +73,15 @@ public final class Fences {
                     new Arguments(method, new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength()));
             String name = arguments.text("NAME");
             long floor = arguments.integer("FLOOR", 1, Position.LIMIT - 1);
+            long ballot = call.isRead() ? 0 : arguments.integer("BALLOT", 0, Integer.MAX_VALUE);
             arguments.end();
-            long changes = countChanges(call.namespace(), name, floor);
+            Client client = clientAt(call.namespace(), name, floor);
+            List<Long> answer = List.of(
+                    client == null ? 0 : client.changeCount(), (long) end, client == null ? 0 : client.ballot());
             if (!call.isRead()) {
-                fence(call, name.getBytes(StandardCharsets.UTF_8), floor);
+                fence(call, name.getBytes(StandardCharsets.UTF_8), floor, ballot);
             }
-            return Values.result(List.of(changes, (long) end));
+            return Values.result(answer);
         } catch (Refusal refused) {
             return refused.result();
         } catch (MalformedException e) {
@@ -63,7 +89,8 @@ public final class Fences {
         }
     }
 
-    private long countChanges(long generation, String name, long floor) {
+    /** Null if the group knows nothing of it under this floor. */
+    private @Nullable Client clientAt(long generation, String name, long floor) {
         byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
         NamespaceState space = namespaces.find(generation);
         Client client = space == null ? null : space.clients.find(CallHeader.POSITIONAL, bytes);
@@ -73,10 +100,10 @@ public final class Fences {
         if (client != null && client.wentPast(floor)) {
             throw new Refusal(Status.EXPIRED, "another run of client '" + name + "' went past its last checkpoint");
         }
-        return client == null || client.floor() < floor ? 0 : client.changeCount();
+        return client == null || client.floor() < floor ? null : client;
     }
 
-    private void fence(CallView call, byte[] name, long floor) {
+    private void fence(CallView call, byte[] name, long floor, long ballot) {
         NamespaceState space = namespaces.change(call.namespace());
         if (space.clients.find(CallHeader.POSITIONAL, name) == null) {
             account.begin(call, space.overQuota, Client.bytesOfRecord(call, true) + name.length);
@@ -88,6 +115,6 @@ public final class Fences {
             }
             account.settle();
         }
-        space.clients.fence(name, floor);
+        space.clients.setFence(name, floor, ballot, isForWorkers(call));
     }
 }

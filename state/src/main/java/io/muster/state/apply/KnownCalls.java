@@ -41,7 +41,9 @@ final class KnownCalls {
      */
     boolean answerIfSure(@Nullable Client client, Envelope envelope, Replies replies) {
         Client holder = findRecord(client, envelope);
-        return (holder == null || envelope.hasFingerprint(record.fingerprint))
+        // A fence's age is told by the group's clock, which moves only with the log.
+        boolean isFenced = client != null && client.isFencedAgainst(envelope.call());
+        return (holder == null ? !isFenced : envelope.hasFingerprint(record.fingerprint))
                 && answer(holder, client, envelope, replies);
     }
 
@@ -125,9 +127,11 @@ final class KnownCalls {
                     + "chain broke before the cluster was upgraded: start the work again in a new namespace");
         }
         if (client != null && client.isFencedAgainst(call)) {
-            return Status.NO_ROOM.result(
-                    Refusals.describe(call) + " comes where a run of this worker found no room and "
-                            + "began a checkpoint: save a checkpoint, and make the call again");
+            return Fences.turnBack(client, namespaces.clocks.now);
+        }
+        if (host.rules().marksRecords() && Client.hasLostItsFence(client, call)) {
+            return Status.CONFLICT.result(
+                    "another run of client '" + call.client() + "' went on while this checkpoint was being saved");
         }
         Clients others = clientsOfOtherKinds(call);
         return others == null ? null : SharedNumbers.refusal(others, envelope, record);

@@ -12,6 +12,7 @@ import io.muster.state.table.SharedResult;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a group knows of one caller. A step is kept as a client of its own, whose name includes the step key and whose
@@ -55,7 +56,8 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
 
     /**
      * When to see whether a generated client can be forgotten. Calls leave it alone, so they reorder nothing. A positional
-     * client is never reviewed, and keeps here the floor that has been fenced, or 0.
+     * client is never reviewed, and keeps here how far fences have come under its floor: one more than twice the
+     * ballot of one that is up, or twice the next ballot.
      */
     public long reviewAt;
 
@@ -143,14 +145,30 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
         return found;
     }
 
+    /** That of the fence that is up, or else of the next. Only for a positional client. */
+    public long ballot() {
+        return reviewAt / 2;
+    }
+
     /** Whether the call is a change that must wait for a checkpoint. That checkpoint may pass, as may a withdrawal. */
     public boolean isFencedAgainst(CallView call) {
-        return reviewAt > 0
-                && isPositional()
-                && call.floor() == reviewAt
-                && call.isChange()
-                && !call.isWithdrawal()
-                && !(isCheckpoint(call) && call.name().is(checkpointOf(name)));
+        return isFencedAt(call) && call.isChange() && !call.isWithdrawal() && !isOwnCheckpoint(call);
+    }
+
+    /** Whether the call saves a checkpoint behind a fence that is not up. Such a save gives the ballot as its attempt. */
+    public static boolean hasLostItsFence(@Nullable Client client, CallView call) {
+        return call.kind() == CallHeader.POSITIONAL
+                && call.hasAttempt()
+                && isOwnCheckpoint(call)
+                && !(client != null && client.isFencedAt(call) && client.ballot() == call.attempt());
+    }
+
+    private boolean isFencedAt(CallView call) {
+        return reviewAt % 2 == 1 && isPositional() && call.floor() == floor;
+    }
+
+    private static boolean isOwnCheckpoint(CallView call) {
+        return isCheckpoint(call) && call.name().is(checkpointOf(call.client().toArray()));
     }
 
     /** The kind comes first, so that clients of different kinds never match. */

@@ -107,15 +107,15 @@ public final class Clients {
         table.reweigh(client.key, client);
     }
 
-    /** Lets no more changes be made under this floor. */
-    public void fence(byte[] name, long floor) {
+    /** Raises or lifts the fence with this ballot, unless a later one has come. A lifted fence never rises again. */
+    public void setFence(byte[] name, long floor, long ballot, boolean isUp) {
         Client client = find(CallHeader.POSITIONAL, name);
         if (client == null) {
             client = Client.of(CallHeader.POSITIONAL, name, results);
             add(client);
         }
         heardOfCheckpoint(client, floor);
-        client.reviewAt = floor;
+        client.reviewAt = Math.max(client.reviewAt, 2 * ballot + (isUp ? 1 : 2));
     }
 
     /** Records how a parked call ended, unless the client's floor has passed it. */

@@ -101,6 +101,7 @@ final class PositionalClient extends Client {
             return;
         }
         floor = newFloor;
+        reviewAt = 0;
         mayHaveUnmarked = false;
         for (long[] table : tables()) {
             for (int at = 0; at < cellsOf(table); at += CELLS) {

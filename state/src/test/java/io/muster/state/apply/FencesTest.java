@@ -21,7 +21,9 @@ class FencesTest {
     }
 
     private static CallView save(long sequence) {
-        return change(1, sequence, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + sequence + 1, 0);
+        return WithdrawalsTest.attempt(
+                change(1, sequence, 1).call("checkpoint", "$checkpoint/ada", "save", Position.LIMIT + sequence + 1, 0),
+                0);
     }
 
     private Object ask() {
@@ -29,11 +31,11 @@ class FencesTest {
     }
 
     private Object fence() {
-        return group.call(Caller.generated(1, 1).call("$range", "0", "fence", "ada", 1));
+        return group.call(Caller.generated(1, 1).call("$range", "0", "fence", "ada", 1, 0));
     }
 
     private static List<Long> changes(long count) {
-        return List.of(count, (long) Slots.COUNT);
+        return List.of(count, (long) Slots.COUNT, 0L);
     }
 
     @Test
@@ -57,10 +59,24 @@ class FencesTest {
         group = group.restored();
 
         assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(1L);
-        assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(Status.NO_ROOM);
+        assertThat(group.call(change(1, 2, 2).add("c"))).isEqualTo(Status.LATER);
         assertThat(group.call(save(3))).isNull();
         assertThat(fence()).isEqualTo(Status.SUPERSEDED);
         assertThat(group.call(change(4, 4, 1).add("c"))).isEqualTo(2L);
+    }
+
+    @Test
+    void aFenceThatHasBeenLiftedStaysDownAndItsCheckpointIsRefused() {
+        fence();
+        group.pass(3000);
+        assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(Status.FENCED);
+        group.call(Caller.logged().call("$range", "0", Fences.LIFT_METHOD, "ada", 1, 0));
+        fence();
+        group = group.restored();
+
+        assertThat(group.call(save(2))).isEqualTo(Status.CONFLICT);
+        assertThat(group.call(change(1, 1, 1).add("c"))).isEqualTo(1L);
+        assertThat(ask()).isEqualTo(List.of(1L, (long) Slots.COUNT, 1L));
     }
 
     @Test
@@ -68,7 +84,7 @@ class FencesTest {
         assertThat(fence()).isEqualTo(changes(0));
         Replica upper = new Replica(group.state.splitOff(Slots.COUNT / 2));
 
-        assertThat(upper.call(change(1, 1, 1).add(Replica.nameIn(true, "c")))).isEqualTo(Status.NO_ROOM);
+        assertThat(upper.call(change(1, 1, 1).add(Replica.nameIn(true, "c")))).isEqualTo(Status.LATER);
     }
 
     @Test

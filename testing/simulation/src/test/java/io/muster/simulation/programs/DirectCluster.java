@@ -7,15 +7,19 @@ import io.muster.client.engine.Link;
 import io.muster.objects.BuiltInTypes;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.state.GroupStates;
 import io.muster.state.api.GroupState;
+import io.muster.state.apply.Fences;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import io.muster.state.records.Envelope;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -50,6 +54,8 @@ final class DirectCluster implements Replies {
     private long now;
     private long groupMillis;
     private long numbers;
+
+    int fencesLifted;
 
     private record Event(long at, long order, Runnable action) {}
 
@@ -276,10 +282,38 @@ final class DirectCluster implements Replies {
                 if (process.findsNoRoom.test(call)) {
                     answer.accept(Status.NO_ROOM.result("there is no room"));
                 } else {
-                    apply(call, answer);
+                    apply(call, result -> relay(call, result, answer));
                     process.onCall.run();
                 }
             });
+        }
+
+        /** As a node does, it sends a call again until that has a result, and lifts the fence that it meets. */
+        private void relay(CallView call, byte[] result, Consumer<byte[]> answer) {
+            Status status = Status.of(result[0]);
+            if (status == Status.FENCED && open) {
+                long ballot = Long.parseLong(new String(result, 1, result.length - 1, StandardCharsets.UTF_8));
+                lift(Slots.ofName("$checkpoint/" + call.client()), call, ballot, lifted -> {
+                    if (lifted[0] == Status.OK.code()) {
+                        fencesLifted++;
+                        lift(Slots.of(call), call, ballot, _ -> pass(call, answer));
+                    } else {
+                        answer.accept(lifted);
+                    }
+                });
+            } else if (status.outcome() != Status.Outcome.SEND_AGAIN) {
+                answer.accept(result);
+            } else if (open && process.alive) {
+                after(500, () -> pass(call, answer));
+            }
+        }
+
+        private void lift(int slot, CallView call, long ballot, Consumer<byte[]> answer) {
+            ByteWriter out = new ByteWriter();
+            CallHeader.unrecorded(out, CallHeader.LOGGED, call.namespace());
+            Operation.begin(out, Operation.RANGE_TYPE, Integer.toString(slot), Fences.LIFT_METHOD);
+            List.of(call.client().toString(), call.floor(), ballot).forEach(argument -> Values.write(out, argument));
+            apply(new CallView().wrap(out.toArray(), 0, out.size()), answer);
         }
 
         private void deliver(int type, Consumer<ByteWriter> body) {

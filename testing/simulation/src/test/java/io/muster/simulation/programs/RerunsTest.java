@@ -20,6 +20,7 @@ class RerunsTest {
 
     private int checkpointsAfterNoRoom;
     private int checkpointsRefused;
+    private int fencesLifted;
 
     @Test
     void aProgramThatIsKilledAtAnyCallMakesEveryChangeOnce() {
@@ -33,6 +34,7 @@ class RerunsTest {
         }
         assertThat(checkpointsAfterNoRoom).isGreaterThan(PROGRAMS);
         assertThat(checkpointsRefused).isGreaterThan(PROGRAMS);
+        assertThat(fencesLifted).isGreaterThan(PROGRAMS);
     }
 
     @Test
@@ -117,6 +119,7 @@ class RerunsTest {
                         .isEqualTo(WorkerRun.added(
                                 program, told, program.instructions().size(), counter));
             }
+            fencesLifted += cluster.fencesLifted;
             cluster.runFor(200);
             assertThat(cluster.resultOf(driver.semaphore("lock").availablePermitsAsync()))
                     .as("the free permits of %s: %s", name, program)

@@ -186,7 +186,7 @@ final class WorkerRun {
         boolean atCheckpoint = program.instructions().get(next).kind() == Program.Kind.CHECKPOINT;
         if (status == Status.WAIT_LIMIT) {
             goOn();
-        } else if (status == Status.NO_ROOM && atCheckpoint) {
+        } else if (status == Status.NO_ROOM && (atCheckpoint || random.nextInt(3) == 0)) {
             goOn();
         } else if (status == Status.NO_ROOM) {
             watch(checkpoint(next).handle((_, thrown) -> {
