@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 from _thread import allocate_lock, get_ident
-from contextlib import AbstractContextManager, closing, nullcontext
+from contextlib import AbstractContextManager, closing
 from weakref import ref
 
 from ._engine.engine import Engine
@@ -61,7 +61,7 @@ class Session:
         if self._renewals is None or self._renewals.pid != os.getpid():
             from ._renewals import Renewals
 
-            self._renewals = Renewals((lambda: nullcontext(self.driver())) if blocking else self.spare_driver)
+            self._renewals = Renewals(self.driver, self.spare_driver, blocking)
         return self._renewals
 
 

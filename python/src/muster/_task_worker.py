@@ -58,7 +58,7 @@ class Worker:
         self._held: tuple[int, ...] = ()
         #: The one that is ending, which is renewed meanwhile.
         self._ending: tuple[int, ...] = ()
-        #: Whether another attempt had won its last task. A claim then says which of its others are still to do.
+        #: Whether its last task had been won or its lease had ended. A claim then says what it is to do.
         self._beaten = False
         self._grants = self._ended_grant = 0
 
@@ -81,6 +81,9 @@ class Worker:
         result = False
         try:
             while result is False:  # The parts were discarded while the worker was silent.
+                if len(parts) > 1 and not (yield from self._hold(index)):
+                    result = True
+                    break
                 given = writes if len(parts) == 1 else (yield from self._stage(parts))
                 result = yield self._wait("finish", index, given, *(self._claim() if claims else ()))
         except MusterError:
@@ -88,8 +91,8 @@ class Worker:
             raise
         finally:
             self._ending = ()
-        self._beaten = result is True
-        if claims or result is None:
+        self._beaten = result is True or self._grants == self._ended_grant
+        if (claims and result is not True) or result is None:
             self._take(result)
 
     def fail(self, error: str | None) -> Generator[Request[Any], Any, None]:
@@ -113,7 +116,9 @@ class Worker:
             if not still_held:
                 self._ended_grant = grant
 
-        return self._about_lease("renew", array("q", held)).then(renewed)
+        request = self._about_lease("renew", array("q", held))
+        request.options = Options(deadline=self.period)  # So that the next can still go another way.
+        return request.then(renewed)
 
     def abort(self, reason: str) -> Request[Any]:
         """Even if all tasks are done."""
@@ -134,6 +139,14 @@ class Worker:
             self._held = tuple(grant.tolist())
             self._grants += 1
             self.trail.granted(self._terms.batch, self._held)
+
+    def _hold(self, index: int) -> Generator[Request[Any], Any, bool]:
+        """A set keeps staged parts only for a worker that has a lease. Returns False if the task has been won."""
+        is_open = True
+        with suppress(MusterError):  # Then `finish` will tell.
+            is_open = yield self._about_lease("hold", index, self._terms.holder, self._terms.lease_millis)
+        self._grants += 1
+        return is_open
 
     def _stage(self, parts: list[list[bytes]]) -> Generator[Request[Any], Any, object]:
         """Returns the batch's id, and then every part's receipts."""

@@ -74,6 +74,10 @@ class Driver(ABC):
     def _wake(self, finished: list[Request[Any]]) -> None:
         """Ends a turn. A request may be named more than once, and its caller may have gone."""
 
+    def send_ahead(self, requests: list[Request[Any]], caller: Caller) -> None:
+        """Sends them all at once. `run` then waits for each, and those that are left when the caller is over end."""
+        self._turn(self._begin_all, requests, caller)
+
     def due(self) -> float:
         """When the next turn is needed, if nothing happens before."""
         return min(self.engine.due, *(race.due for race in self._races.values())) if self._races else self.engine.due
@@ -127,8 +131,16 @@ class Driver(ABC):
         self._callers_to_check += _CALLERS_CHECKED
         if self._callers_to_check >= len(self._callers):
             self._give_up_for_the_departed()
+        was_sent_ahead = request in self._callers
         self._callers[request] = caller
-        self.engine.submit(request, now)
+        if not was_sent_ahead:
+            self.engine.submit(request, now)
+
+    def _begin_all(self, requests: list[Request[Any]], caller: Caller) -> None:
+        self._catch_up()
+        now = monotonic()
+        for request in requests:
+            self._begin(request, caller, now)
 
     def _hand_over(self, request: Request[Any]) -> Any:
         """If any other exception than the request's own follows, the request must still be given up."""

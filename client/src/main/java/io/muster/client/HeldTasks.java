@@ -24,8 +24,10 @@ final class HeldTasks {
     private boolean leaseEnded;
     private boolean released;
 
-    /** One at a time, or a slow cluster would get renewals faster than it answers them. */
+    /** One at a time on each connection, or a slow cluster would get renewals faster than it answers them. */
     private boolean renewing;
+
+    private boolean renewingApart;
 
     HeldTasks(Caller caller, String name, long worker, Duration lease) {
         this.caller = caller.with(CallOptions.DEFAULTS);
@@ -57,12 +59,31 @@ final class HeldTasks {
         return (int) tasks[first];
     }
 
+    /** If the lease has ended, the others have been set free, so it drops them too. */
     synchronized void dropFirst() {
-        first = Math.min(first + 1, tasks.length);
+        first = leaseEnded ? tasks.length : Math.min(first + 1, tasks.length);
     }
 
     synchronized void dropAll() {
         first = tasks.length;
+    }
+
+    /** Makes sure of a lease on the task, even if that had ended. Gives false only if another attempt has won it. */
+    CompletableFuture<Boolean> hold(int task, String holder) {
+        Request<Object> hold = request(caller, "hold", worker, task, holder, lease.toMillis());
+        synchronized (this) {
+            if (released) {
+                return CompletableFuture.completedFuture(true);
+            }
+        }
+        caller.engine().submitPaced(hold);
+        return hold.handle((open, failure) -> {
+            synchronized (this) {
+                grants++;
+                leaseEnded = false;
+            }
+            return !Boolean.FALSE.equals(open);
+        });
     }
 
     /** Gives them all back. With an error, the attempt at the first counts as failed. */
@@ -80,28 +101,38 @@ final class HeldTasks {
                     : request(brief, "fail", worker, firstTask(), error);
             first = tasks.length;
         }
-        caller.engine().submit(release);
+        caller.engine().submitPaced(release);
         return release;
     }
 
+    /** A renewal that is still unanswered may be behind large calls, so the next goes on another connection. */
     private void renew() {
         Request<Object> renew;
         int grant;
+        boolean apart;
         synchronized (this) {
-            if (isEmpty() || leaseEnded || renewing) {
+            if (isEmpty() || leaseEnded || (renewing && renewingApart)) {
                 return;
             }
+            apart = renewing;
             renewing = true;
-            renew = request(caller, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
+            renewingApart |= apart;
+            Caller via = apart ? caller.withDeadline(lease) : caller;
+            renew = request(via, "renew", worker, Arrays.copyOfRange(tasks, first, tasks.length));
             grant = grants;
         }
-        caller.engine().submit(renew); // Not through the caller, which would wait for room in its queue.
-        renew.whenComplete((held, failure) -> renewed(grant, Boolean.FALSE.equals(held)));
+        if (apart) {
+            var unused = caller.engine().spareConnection().submit(renew);
+        } else {
+            caller.engine().submitPaced(renew);
+        }
+        renew.whenComplete((held, failure) -> renewed(grant, apart, Boolean.FALSE.equals(held)));
     }
 
     /** A worker that waits in {@code finish} learns only this way that its lease has ended. */
-    private synchronized void renewed(int grant, boolean ended) {
-        renewing = false;
+    private synchronized void renewed(int grant, boolean apart, boolean ended) {
+        renewing &= apart;
+        renewingApart &= !apart;
         leaseEnded |= ended && grant == grants;
     }
 

@@ -279,10 +279,11 @@ final class TaskWorker {
         trail.did(task.index());
         return submit(task.index(), partsOf(writes), claims).thenCompose(result -> {
             held.dropFirst();
-            if (claims || result == null) {
+            boolean beaten = Boolean.TRUE.equals(result);
+            if ((claims && !beaten) || result == null) {
                 return claimed(result);
             }
-            if (Boolean.TRUE.equals(result) && !task.isLast()) {
+            if (beaten && !task.isLast()) {
                 held.dropAll(); // It was beaten. A claim gives it those of its tasks that are still to do.
             }
             return task.isLast() ? completedFuture(null) : begin();
@@ -304,16 +305,23 @@ final class TaskWorker {
         return parts;
     }
 
-    /** These calls are waits, so they have no deadline for a frozen worker to wake up behind. */
+    /** A set keeps staged parts only for a worker that has a lease. False means that it was silent, and they are gone. */
     private CompletableFuture<Object> submit(int task, List<TaskWrite.Several> parts, boolean claims) {
-        CompletableFuture<?> writes = parts.size() == 1 ? completedFuture(parts.get(0)) : stage(parts, 0, new long[1]);
-        return writes.thenCompose(given -> {
-                    Object[] attempt = {count, number, task, given};
-                    return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt));
-                })
-                // The parts were discarded while the worker was silent.
+        if (parts.size() == 1) {
+            return sendFinish(task, parts.get(0), claims);
+        }
+        return held.hold(task, holder)
+                .thenCompose(open -> open
+                        ? stage(parts, 0, new long[1]).thenCompose(staged -> sendFinish(task, staged, claims))
+                        : CompletableFuture.<Object>completedFuture(true))
                 .thenCompose(
                         result -> Boolean.FALSE.equals(result) ? submit(task, parts, claims) : completedFuture(result));
+    }
+
+    /** It is a wait, as is {@code stage}, so it has no deadline for a frozen worker to wake up behind. */
+    private CompletableFuture<Object> sendFinish(int task, Object writes, boolean claims) {
+        Object[] attempt = {count, number, task, writes};
+        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt));
     }
 
     /** Gives the batch's id, and then every part's receipts. */
@@ -341,7 +349,8 @@ final class TaskWorker {
             return failedFuture(new CancellationException());
         }
         underWay = request;
-        return caller.submit(request);
+        caller.engine().submitPaced(request);
+        return request;
     }
 
     private static Throwable causeOf(Throwable failure) {

@@ -178,15 +178,63 @@ class TasksTest {
     }
 
     @Test
-    void aSlowClusterHasOneRenewalAtATime() {
-        ada.tasks("t", 3).withLease(Duration.ofMillis(30)).runAsync(task -> new CompletableFuture<>());
-        cluster.next().answer(new long[] {2});
-        for (int renewal = 0; renewal < 2; renewal++) {
-            cluster.run(100);
-            Received renew = sent(1).get(0);
-            assertThat(renew.call().operation()).startsWith("tasks t renew");
-            renew.answer(true);
+    void aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections() {
+        ada.tasks("t", 3).withLease(Duration.ofMillis(300)).runAsync(task -> new CompletableFuture<>());
+        Received claim = cluster.next();
+        claim.answer(new long[] {2});
+        for (int round = 0; round < 2; round++) {
+            cluster.run(400);
+            List<Received> renewals = sent(2);
+            assertThat(renewals).allMatch(renew -> renew.call().operation().startsWith("tasks t renew"));
+            assertThat(renewals.get(0).connection()).isSameAs(claim.connection());
+            assertThat(renewals.get(1).connection()).isNotSameAs(claim.connection());
+            renewals.forEach(renew -> renew.answer(true));
         }
+    }
+
+    @Test
+    void aWorkerWhoseLeaseHasEndedClaimsBeforeItsNextTask() {
+        CompletableFuture<Object> body = new CompletableFuture<>();
+        ada.tasks("t", 4).inBatchesOf(4).withLease(Duration.ofMillis(300)).runAsync(task -> body);
+        cluster.next().answer(new long[] {0, 1, 2, 3});
+        cluster.run(110);
+        cluster.next().answer(false);
+        body.complete(0);
+        cluster.next().answer(new long[0]);
+        assertThat(cluster.next().call().operation()).startsWith("tasks t claim");
+    }
+
+    @Test
+    void aWorkerTakesUpALeaseBeforeEachStagingAndStopsOnceTheTaskIsWon() {
+        run(task -> {
+            task.counter("c").add(1);
+            task.value("large").set(new byte[8 << 20]);
+        });
+        answer("hold", true);
+        answer("stage", new long[] {7, 0, 1, 2});
+        answer("stage", new long[] {7, 1, 1, 3});
+        answer("finish", false);
+        answer("hold", false);
+        answer("claim", null);
+    }
+
+    private void answer(String method, Object result) {
+        Received call = sent(1).get(0);
+        assertThat(call.call().view().method().toString()).isEqualTo(method);
+        call.answer(result);
+    }
+
+    @Test
+    void aWorkerIsNotRefusedForAQueueThatOthersHaveFilled() {
+        Muster small = threeNodes().maxQueuedBytes(1000).build(cluster);
+        CompletableFuture<Void> run = small.tasks("t", 1).runAsync(task -> {
+            small.value("large").setAsync(new byte[10_000]);
+            return completedFuture(task);
+        });
+        cluster.next().answer(new long[] {0});
+        assertThat(run).isNotDone();
+        sent(2).get(1).answer(null);
+        assertThat(run).isCompleted();
     }
 
     @Test

@@ -117,7 +117,7 @@ class RandomCallsTest {
         return switch (method) {
             case "tasks join" -> new Object[] {random.nextInt(8) == 0 ? 4 : -1};
             case "tasks commit", "tasks finish" -> new Object[] {1, small};
-            case "tasks grant" ->
+            case "tasks grant", "tasks grant-next" ->
                 new Object[] {
                     4, lease, true, 1000, "ada", 2, 1 + small / 3, small > 1, small == 0 ? new long[] {3} : null
                 };
@@ -126,6 +126,7 @@ class RandomCallsTest {
             case "tasks settle" -> new Object[] {lease, small};
             case "tasks watch" -> new Object[] {4, lease};
             case "tasks renew" -> new Object[] {lease, new long[] {small}};
+            case "tasks hold" -> new Object[] {lease, small, "bob", 2};
             case "tasks fail" -> new Object[] {lease, small, "oops"};
             case "allreduce reduce", "allreduce contribute" ->
                 new Object[] {3, small, lease, "sum", VALUES.get(10 + random.nextInt(4))};

@@ -430,4 +430,29 @@ class TaskSetTest {
         tasks.call("finish", 77, 0, "ada", LEASE_MILLIS, 1);
         assertThat(tryClaim("late").value()).isNull();
     }
+
+    @Test
+    void unusedPiecesAreKeptOnlyUntilTheirWorkersTaskIsWon() {
+        count = batchSize = 2;
+        claim("ada");
+        assertThat(tasks.call("settle", 7, id("ada"))).isEqualTo(true);
+        tasks.reload();
+        assertThat(tasks.call("settle", 7, id("ada"))).isEqualTo(true);
+        complete(0);
+        assertThat(tasks.call("settle", 7, id("ada"))).isEqualTo(false);
+        assertThat(commits(7, 1)).isFalse();
+    }
+
+    @Test
+    void aWorkerCanHoldAnOpenTaskThatItHadLost() {
+        count = batchSize = 2;
+        claim("ada");
+        pass(LEASE_MILLIS + 50);
+        complete(0);
+        assertThat(renew("ada", 1)).isEqualTo(false);
+        assertThat(tasks.call("hold", id("ada"), 0, "ada", LEASE_MILLIS)).isEqualTo(false);
+        assertThat(tasks.call("hold", id("ada"), 1, "ada", LEASE_MILLIS)).isEqualTo(true);
+        tasks.reload();
+        assertThat(renew("ada", 1)).isEqualTo(true);
+    }
 }

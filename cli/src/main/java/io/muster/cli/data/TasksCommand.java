@@ -11,7 +11,9 @@ import io.muster.client.Tasks;
 import io.muster.server.text.CallText;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -92,7 +94,8 @@ public final class TasksCommand implements Runnable {
             List<Process> pipeline = processes.start(List.of(builder, new ProcessBuilder("cat")));
             Process process = pipeline.getFirst();
             process.getOutputStream().close();
-            try (BufferedReader lines = pipeline.getLast().inputReader(UTF_8)) {
+            try (BufferedReader lines = new BufferedReader(
+                    new InputStreamReader(pipeline.getLast().getInputStream(), UTF_8.newDecoder()))) {
                 for (String line = lines.readLine(); line != null; line = lines.readLine()) {
                     addWrite(task, line);
                 }
@@ -106,6 +109,8 @@ public final class TasksCommand implements Runnable {
             } finally {
                 processes.ended(pipeline);
             }
+        } catch (CharacterCodingException e) {
+            throw CommandFailure.refused(task + " printed text that is not UTF-8");
         } catch (IOException e) {
             throw CommandFailure.refused("cannot run " + program.getFirst() + ": " + e.getMessage());
         }

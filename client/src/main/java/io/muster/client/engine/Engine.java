@@ -46,6 +46,7 @@ public final class Engine {
     private final ConnectionKeeper home;
     private final Renewal renewal;
     private final Heartbeats heartbeats;
+    private final SpareConnection spare;
     private final TaskHistory taskHistory = new TaskHistory();
 
     private long namespace;
@@ -73,6 +74,7 @@ public final class Engine {
         shortcuts = new Shortcuts(this, settings, environment, calls, suspects);
         renewal = new Renewal(environment.random());
         heartbeats = new Heartbeats(environment);
+        spare = new SpareConnection(settings, environment);
         Namespace given = settings.namespace();
         if (given != null) {
             namespace = given.generation();
@@ -85,8 +87,13 @@ public final class Engine {
 
     /** Starts a request. If the queue is over its bound, returns something for the caller's thread to wait for. */
     public @Nullable CompletableFuture<?> submit(Request<?> request) {
-        turn(now -> admit(request, now));
+        turn(now -> admit(request, false, now));
         return request.room == null ? null : CompletableFuture.anyOf(request.room, request);
+    }
+
+    /** For a caller that has only a few calls under way, and holds their bytes anyway, so the queue has no bound for it. */
+    public void submitPaced(Request<?> request) {
+        turn(now -> admit(request, true, now));
     }
 
     /** Fails the request as its deadline would, unless it already has an outcome. */
@@ -126,15 +133,14 @@ public final class Engine {
 
     /** Makes a request on a connection of its own, as this client may be closed. Waits for it if this thread may. */
     public void submitApart(Request<?> request) {
-        Engine spare = new Engine(settings, environment.another());
-        spare.submit(request);
-        CompletableFuture<?> ended = request.handle((result, failure) -> {
-            spare.close();
-            return spare;
-        });
+        CompletableFuture<?> ended = spare.submit(request);
         if (environment.mayBlock()) {
             ended.join();
         }
+    }
+
+    public SpareConnection spareConnection() {
+        return spare;
     }
 
     int clientNameBytes() {
@@ -289,7 +295,7 @@ public final class Engine {
         environment.wakeAt(now, () -> {}); // In place of a later tick, which would keep this client in memory.
     }
 
-    private void admit(Request<?> request, long now) {
+    private void admit(Request<?> request, boolean paced, long now) {
         if (finalRefusal != null || closed != null) {
             request.failure = tracker.refusalOf(request, Objects.requireNonNullElse(finalRefusal, CLOSED));
         }
@@ -301,7 +307,7 @@ public final class Engine {
         }
         long before = calls.bytes();
         tracker.begin(request, now);
-        if (request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
+        if (paced || request.call == null || calls.bytes() <= settings.maxQueuedBytes()) {
             return;
         }
         if (environment.mayBlock()) {

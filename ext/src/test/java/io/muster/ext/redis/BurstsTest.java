@@ -50,7 +50,19 @@ class BurstsTest {
 
     /** Nodes call these with what a set has told them, so their stories are in the tests of tasks. */
     private static final Set<String> NODES_METHODS = Set.of(
-            "grant", "watch", "decide", "applied", "settle", "renew", "release", "fail", "join", "commit", "finish");
+            "grant",
+            "grant-next",
+            "hold",
+            "watch",
+            "decide",
+            "applied",
+            "settle",
+            "renew",
+            "release",
+            "fail",
+            "join",
+            "commit",
+            "finish");
 
     private static final List<List<Object>> SHAPES = List.of(
             List.of(),

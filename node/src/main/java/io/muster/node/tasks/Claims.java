@@ -8,6 +8,7 @@ import io.muster.protocol.Values;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -167,7 +168,8 @@ final class Claims {
 
     static void ask(
             BatcherPort port, AttemptBatcher batcher, List<WorkerCall> callers, Runnable stuck, Consumer<byte[]> then) {
-        ByteWriter grant = batcher.set.operation("grant", batcher.count);
+        boolean goOn = callers.stream().allMatch(caller -> caller.task != WorkerCall.NO_TASK);
+        ByteWriter grant = batcher.set.operation(goOn ? "grant-next" : "grant", batcher.count);
         callers.forEach(caller -> grant.raw(Objects.requireNonNull(caller.claim)));
         port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, grant, stuck, then);
     }
@@ -175,13 +177,27 @@ final class Claims {
     /** @param haveRivals whether the tasks had probably been handed out before */
     void onGrants(BatcherPort port, List<WorkerCall> callers, byte[] result, boolean haveRivals) {
         if (!SetAddress.isOk(result)) {
-            WorkerCall.fail(callers, result);
+            fail(callers, result);
         } else if (SetAddress.valueOf(result) instanceof long[] grants) {
             handOut(port, callers, grants, haveRivals);
         } else {
             end(port, callers);
         }
         sendSoon(port);
+    }
+
+    /** A finish has happened, so its worker hears of the refusal only when it claims again. */
+    private static void fail(Collection<WorkerCall> callers, byte[] result) {
+        WorkerCall.fail(
+                callers.stream()
+                        .filter(caller -> caller.task == WorkerCall.NO_TASK)
+                        .toList(),
+                result);
+        WorkerCall.answer(
+                callers.stream()
+                        .filter(caller -> caller.task != WorkerCall.NO_TASK)
+                        .toList(),
+                NO_TASKS);
     }
 
     private void handOut(BatcherPort port, List<WorkerCall> callers, long[] grants, boolean haveRivals) {
@@ -215,7 +231,7 @@ final class Claims {
         } else if (SetAddress.isOk(result)) {
             end(port, List.of());
         } else if (result[0] != Status.WAIT_LIMIT.code()) {
-            WorkerCall.fail(idle, result);
+            fail(idle, result);
             idle.clear();
         }
         sendSoon(port);

@@ -154,6 +154,11 @@ public enum LogRules {
         return isSince(4) ? Footprint.onAnyHeap(payloadBytes) : Footprint.atMost(payloadBytes);
     }
 
+    /** Before, a set kept a worker's unused pieces while it had any lease, and let one lapse that it had yet to hear of. */
+    public boolean tiesLeasesToAttempts() {
+        return isSince(4);
+    }
+
     /** Before, a Redis command that replaces a value and returns it did so even if the reply was too long to give. */
     public boolean keepsValuesTooLongToReturn() {
         return isSince(4);

@@ -22,7 +22,7 @@ public record Claim(
         int tasks,
         boolean proven,
         long @Nullable [] hint) {
-    private static final long MAX_LEASE_MILLIS = 1L << 40;
+    static final long MAX_LEASE_MILLIS = 1L << 40;
     private static final int MAX_ATTEMPTS = 1000;
 
     /** Reads the arguments that follow WORKER. */

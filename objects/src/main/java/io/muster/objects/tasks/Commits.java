@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -16,12 +17,17 @@ import java.util.TreeSet;
 final class Commits {
     static final int PENDING = 14;
     static final int GIVEN_UP = 15;
+    static final int KEPT = 22;
 
     /** The node that committed a batch applies it at once. After this long, others help. */
     private static final long OVERDUE_MILLIS = 200;
 
     private final Map<Long, Pending> pending = new LinkedHashMap<>();
     private final Set<Long> givenUp = new TreeSet<>();
+
+    /** Batches whose pieces have grown old, with the task that their worker was at when the set first heard of that. */
+    private final Map<Long, Integer> kept = new TreeMap<>();
+
     private int tasks;
     private long bytes;
 
@@ -68,11 +74,18 @@ final class Commits {
 
     void giveUp(long batch) {
         givenUp.add(batch);
+        kept.remove(batch);
+    }
+
+    /** Returns the task that was first given for the batch. */
+    int keepFor(long batch, int task) {
+        return kept.computeIfAbsent(batch, first -> task);
     }
 
     /** A set that has ended commits nothing more. */
     void forgetGivenUp() {
         givenUp.clear();
+        kept.clear();
     }
 
     /** So that the group's clock moves on until the oldest batch is overdue. */
@@ -103,6 +116,10 @@ final class Commits {
             PackedLongs.write(out.varint(batch.batch).varint(batch.tasks).signed(batch.committedAt), batch.receipts);
         });
         records.add(GIVEN_UP, givenUp.stream().mapToLong(batch -> batch).toArray());
+        records.addNow(
+                KEPT,
+                kept.entrySet(),
+                (entry, out) -> out.varint(entry.getKey()).varint(entry.getValue()));
     }
 
     void restorePending(ByteReader in) {
@@ -113,6 +130,6 @@ final class Commits {
     }
 
     long bytes() {
-        return 160 + bytes + 64L * givenUp.size();
+        return 160 + bytes + 64L * (givenUp.size() + kept.size());
     }
 }

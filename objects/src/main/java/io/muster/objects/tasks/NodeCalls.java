@@ -1,5 +1,6 @@
 package io.muster.objects.tasks;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.Invocation;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code grant COUNT (WORKER CLAIM)...}: null if all are done, or a vector of the number of unclaimed tasks and,
  *       for each claim, how many tasks it gets and which.
+ *   <li>{@code grant-next}: the same for workers that have just finished tasks. Their leases take the place of those that
+ *       ended, so a full node or namespace allows them.
  *   <li>{@code decide COUNT BATCH TASKS RECEIPTS DESK [SHARES]}: a list of whether the batch is committed or else never will be,
  *       the number of unclaimed tasks, those of its tasks that others have won, and those that are kept for others.
  *       With SHARES, it waits for the {@link TiedBatches}.
@@ -205,18 +208,25 @@ record NodeCalls(SetState set) {
         call.complete(CommonResults.of(set.isDone()));
     }
 
-    /** A worker that still renews its lease may be sending the rest of a large attempt. */
-    boolean settle(Arguments arguments) {
+    boolean settle(Arguments arguments, LogRules rules) {
         long batch = arguments.integer("BATCH");
         long worker = arguments.integer("WORKER");
         arguments.end();
-        if (set.commits.isPending(batch)
-                || (set.schedule != null && set.schedule.isWorking(worker) && !set.commits.wasGivenUp(batch))) {
+        if (set.commits.isPending(batch) || mayBeStaging(worker, batch, rules)) {
             return true;
         }
         if (set.abortMessage == null && !set.isDone()) {
             set.commits.giveUp(batch);
         }
         return false;
+    }
+
+    /** A worker that renews its lease may be sending the rest of a large attempt, but only until that task is won. */
+    private boolean mayBeStaging(long worker, long batch, LogRules rules) {
+        Schedule live = set.schedule;
+        return live != null
+                && live.isWorking(worker)
+                && !set.commits.wasGivenUp(batch)
+                && !(rules.tiesLeasesToAttempts() && live.isWon(set.commits.keepFor(batch, live.taskOf(worker))));
     }
 }

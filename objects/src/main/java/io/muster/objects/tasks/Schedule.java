@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -80,6 +81,11 @@ final class Schedule {
     boolean isWorking(long worker) {
         Lease lease = taskLeases.leaseOf(worker);
         return lease != null && !lease.lapsed;
+    }
+
+    /** The task that a worker is at, which must be {@link #isWorking}. */
+    int taskOf(long worker) {
+        return Objects.requireNonNull(taskLeases.leaseOf(worker)).tasks.get(0).index;
     }
 
     /** The most that granting these claims adds. */
@@ -207,6 +213,39 @@ final class Schedule {
             renew(lease, now);
         }
         return known;
+    }
+
+    /**
+     * While writes are being made, a worker whose tasks are won may be waiting for them, with next tasks that it has yet
+     * to hear of. Returns whether these are all won, so that it goes on renewing.
+     */
+    boolean renewAfter(long worker, long[] tasks, long now) {
+        boolean allWon = Arrays.stream(tasks).allMatch(task -> isWon((int) task));
+        Lease lease = taskLeases.leaseOf(worker);
+        if (lease != null && allWon) {
+            renew(lease, now);
+        }
+        return allWon;
+    }
+
+    /** Gives a worker that has done a task a lease on it, whoever else has one. Returns false unless the task is open. */
+    boolean hold(Lease wanted, int index, long now) {
+        OpenTask task = taskLeases.task(index);
+        if (task == null) {
+            return false;
+        }
+        Lease held = taskLeases.leaseOf(wanted.worker);
+        if (held != null && held.tasks.contains(task)) {
+            renew(held, now);
+        } else {
+            release(wanted.worker, now);
+            wanted.add(task);
+            taskLeases.add(wanted);
+            task.attempts++;
+            task.grantedAt = now;
+            reviewSoon(now);
+        }
+        return true;
     }
 
     private void renew(Lease lease, long now) {

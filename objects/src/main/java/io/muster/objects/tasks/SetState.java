@@ -187,6 +187,7 @@ final class SetState {
                 case CUT_OFF -> cutOff.add(part.natural());
                 case Commits.PENDING -> commits.restorePending(part);
                 case Commits.GIVEN_UP -> commits.giveUp(part.varint());
+                case Commits.KEPT -> commits.keepFor(part.varint(), part.natural());
                 case Reservations.TAG -> reservations.restore(part);
                 case TiedBatches.TAG -> tied.restore(part);
                 case Watchers.PROGRESS -> watchers.restoreProgress(part);

@@ -30,11 +30,13 @@ public final class TaskSet implements LiveObject {
             TaskSet::new,
             Map.ofEntries(
                     entry("grant", GROWS),
+                    entry("grant-next", SHRINKS),
                     entry("watch", UPDATES),
                     entry("decide", UPDATES),
                     entry("applied", SHRINKS),
                     entry("settle", SHRINKS),
                     entry("renew", UPDATES),
+                    entry("hold", UPDATES),
                     entry("release", UPDATES),
                     entry("fail", UPDATES),
                     entry("await", UPDATES),
@@ -79,12 +81,13 @@ public final class TaskSet implements LiveObject {
 
     private void change(Arguments arguments, Invocation call) {
         switch (call.method()) {
-            case "grant" -> new NodeCalls(set).grant(arguments, call);
+            case "grant", "grant-next" -> new NodeCalls(set).grant(arguments, call);
             case "decide" -> new NodeCalls(set).decide(arguments, call);
             case "applied" -> new NodeCalls(set).applied(arguments, call);
-            case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments)));
+            case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules())));
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
+            case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));
             case "abort" -> {
                 String reason = arguments.hasMore() ? ": " + arguments.text("REASON") : "";
                 boolean evenIfDone = arguments.hasMore() && arguments.bool("EVEN_IF_DONE");
@@ -122,6 +125,18 @@ public final class TaskSet implements LiveObject {
         }
     }
 
+    private boolean hold(Arguments arguments, Invocation call) {
+        long worker = arguments.integer("WORKER");
+        int task = (int) arguments.integer("TASK", 0, Integer.MAX_VALUE);
+        String holder = arguments.text("HOLDER");
+        long millis = arguments.integer("LEASE_MILLIS", 1, Claim.MAX_LEASE_MILLIS);
+        arguments.end();
+        set.requireLive(set.count);
+        Lease lease = new Lease(worker, holder, millis, call.now());
+        call.reserve(lease.bytes());
+        return set.schedule != null && set.schedule.hold(lease, task, call.now());
+    }
+
     private void changeLease(Arguments arguments, Invocation call) {
         long worker = arguments.integer("WORKER");
         long[] held = call.method().equals("renew") ? arguments.longs("TASKS") : null;
@@ -131,7 +146,10 @@ public final class TaskSet implements LiveObject {
         arguments.end();
         boolean renewed = false;
         if (set.schedule != null && held != null) {
-            renewed = set.schedule.renew(worker, held, call.now());
+            renewed = set.schedule.renew(worker, held, call.now())
+                    || (call.rules().tiesLeasesToAttempts()
+                            && !set.commits.isEmpty()
+                            && set.schedule.renewAfter(worker, held, call.now()));
         } else if (set.schedule != null && fails) {
             try {
                 set.schedule.fail(worker, task, error, call.now());

@@ -39,6 +39,16 @@ class StagingTest extends StagingStory {
         }
     }
 
+    @Test
+    void aFullNodeGivesAWorkerItsNextTask() {
+        callSet(replica, 1, "grant", 3, 7, true, 3, "ada", 1000, 1, false, null);
+        replica.state.allow(new Room(Long.MAX_VALUE / 2, 0, 1 << 20, false));
+        replica.full = true;
+        Object[] grant = {3, 8, true, 3, "bob", 1000, 1, true, null};
+        assertThat(callSet(replica, 2, "grant-next", grant)).isEqualTo(new long[] {1, 1, 1});
+        assertThat(callSet(replica, 3, "grant", grant)).isInstanceOf(Status.class);
+    }
+
     private static Object callSet(Replica group, long sequence, String method, Object... arguments) {
         return group.call(Caller.named("node", sequence).call("tasks", "level", method, arguments));
     }

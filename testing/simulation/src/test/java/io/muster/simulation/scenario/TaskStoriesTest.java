@@ -4,6 +4,7 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Task;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -240,5 +242,28 @@ class TaskStoriesTest extends TaskStory {
                     .toList());
         }
         assertThat(stayed[0]).isGreaterThanOrEqualTo(20 * 24 * 9 / 10);
+    }
+
+    @Test
+    void aWorkerKeepsItsNextTaskWhileItsLastOnesWritesTakeLongerThanItsLease() {
+        Consumer<Task> body = task -> IntStream.range(0, task.index() == 0 ? 600 : 1)
+                .forEach(write -> task.value(ON_A + write % 2).set(write));
+        SimulatedClient first = clientOnlyOf(c);
+        Answer run = work(first, tasksOf(first, 2).withMaxAttempts(1), body);
+        until(a, Moment.BATCH_DECIDED);
+        assertNoAnswerFor(500 * MILLISECOND, run);
+        assertAllSucceed(List.of(run, work(clientOnlyOf(b), 2, body)));
+    }
+
+    @Test
+    void aFinishIsNotToldThatItsClaimWasRefused() {
+        SimulatedClient worker = clientOnlyOf(c);
+        claim(worker, 2, 0);
+        claim(worker, 2, 1);
+        Answer finish = raw(worker, "finish", 2, 0, 0, merging(1), false, 0, "w", 60_000, 1, true);
+        assertNoAnswerFor(200 * MILLISECOND, finish);
+        resultOf(raw(worker, "abort"));
+        assertReturns(finish, Vector.of(new long[0]));
+        assertThat(sum()).isEqualTo(1L);
     }
 }

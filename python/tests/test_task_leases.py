@@ -1,0 +1,121 @@
+"""Whoever holds a task can renew it."""
+
+import asyncio
+import socket
+import threading
+import time
+
+import pytest
+from conftest import eventually
+from proxy import Proxy
+
+import muster
+
+
+class SlowProxy(Proxy):
+    """It buffers little, so that a client sees how far its upload has got."""
+
+    #: Seconds by which each piece that a client sends is held up.
+    delay = 0.0
+
+    def __init__(self, node):
+        super().__init__(node)
+        self._server.sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+
+    async def _pump(self, reader, writer, replies):
+        async def read_late(size, read=reader.read):
+            data = await read(size)
+            await asyncio.sleep(0 if replies else self.delay)
+            return data
+
+        reader.read = read_late
+        await super()._pump(reader, writer, replies)
+
+
+@pytest.fixture
+def proxy(cluster):
+    with SlowProxy(cluster.nodes[0]) as proxy:
+        yield proxy
+
+
+def test_a_large_attempt_over_a_slow_link_is_sent_once(run, client, proxy):
+    size = 9 << 20
+
+    def body(task):
+        proxy.delay = 0.04  # Nearly six seconds for the second part.
+        task.counter("c").add()
+        task.value("large").set(bytes(size))
+
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
+        thread = threading.Thread(target=worker.tasks("t", 1, lease=3).run, args=(body,), daemon=True)
+        thread.start()
+        eventually(lambda: not thread.is_alive() or len(proxy.sent) > 1.2 * size)
+        assert len(proxy.sent) < 1.2 * size
+    assert client.counter("c").get() == 1
+
+
+def test_a_worker_that_has_lost_its_lease_takes_one_up_to_stage(run, client, proxy):
+    states = []
+
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
+
+        def watch():
+            eventually(lambda: len(proxy.sent) > 1 << 20)
+            states.append(client.tasks("t", 1).status()["outstanding"][0]["state"])
+            proxy.delay = 0
+
+        watcher = threading.Thread(target=watch)
+        for task in worker.tasks("t", 1, lease=600):
+            with task:
+                client.object("tasks", "t").call("release", task._loop.worker._number)
+                proxy.delay = 0.04
+                watcher.start()
+                task.counter("c").add()
+                task.value("large").set(bytes(9 << 20))
+        watcher.join()
+    assert states == ["running"]
+
+
+def test_the_leases_of_many_loops_are_renewed_together(run, client, proxy):
+    loops = 200
+
+    async def main():
+        begun = []
+        checked = asyncio.Event()
+
+        async def body(task):
+            begun.append(task.index)
+            await checked.wait()
+
+        async with muster.AsyncClient(proxy.address, nodes="only-given", namespace=run) as worker:
+            tasks = worker.tasks("t", loops, lease=3, duplicates=False)
+            runs = asyncio.gather(*(tasks.run(body) for _ in range(loops)))
+            while len(begun) < loops:
+                await asyncio.sleep(0.01)
+            proxy.delay = 0.05
+            await asyncio.sleep(4)
+            lapsed = client.tasks("t", loops).status()["lapsed"]
+            proxy.delay = 0
+            checked.set()
+            await runs
+            return lapsed
+
+    assert asyncio.run(main()) == 0
+
+
+def test_one_renewal_that_throws_stops_no_others(client, caplog):
+    class Broken:
+        period = 0.01
+
+        def renewal(self):
+            raise MemoryError
+
+    tasks = client.tasks("t", 1, lease=1.5)
+    for task in tasks:
+        with task:
+            broken = Broken()
+            task._loop._renewals.add(broken)
+            time.sleep(2)
+            task._loop._renewals.discard(broken)
+            assert tasks.status()["lapsed"] == 0
+    assert "A lease could not be renewed" in caplog.text
