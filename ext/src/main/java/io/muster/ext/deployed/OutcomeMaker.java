@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,7 @@ public final class OutcomeMaker {
     private final Queue<Line> ready = new PriorityQueue<>(Comparator.comparingLong(Line::first));
     private final List<Line> waiting = new ArrayList<>();
     private final List<UserOutcome.Ending> endings = new ArrayList<>();
+    private Set<Long> stagedCalls = Set.of();
     private byte[] state;
     private long triedThrough;
     private long nanos;
@@ -90,6 +92,11 @@ public final class OutcomeMaker {
         if (quotaStep >= QuotaSteps.OVER) {
             mostAddedByWaits = quotaStep >= QuotaSteps.PAST_ALL_GROWTH ? 0 : Room.SLIGHT_BYTES;
         }
+    }
+
+    /** These calls are tasks' writes, whose workers cannot be refused. */
+    void noteStaged(Set<Long> staged) {
+        stagedCalls = staged;
     }
 
     public long nanos() {
@@ -139,9 +146,12 @@ public final class OutcomeMaker {
             waiting.add(line);
             return;
         }
-        boolean passesQuota =
-                run.state().length - state.length > mostAddedByWaits && code.effectOf(method) == Effect.UPDATES;
-        if (passesQuota || !room.holds(run.state().length - stateBefore.length, result.length)) {
+        boolean staged = stagedCalls.contains(line.first());
+        Room allowed = staged ? room.forStagedWrites() : room;
+        boolean passesQuota = !staged
+                && run.state().length - state.length > mostAddedByWaits
+                && code.effectOf(method) == Effect.UPDATES;
+        if (passesQuota || !allowed.holds(run.state().length - stateBefore.length, result.length)) {
             line.result = passesQuota ? OVER_QUOTA : NO_ROOM;
             line.sawState = state;
             end(line, false);

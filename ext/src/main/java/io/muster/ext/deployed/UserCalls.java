@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,6 +250,7 @@ public class UserCalls implements CallHook {
                 if (object.lastCall() > object.triedThrough(code)) {
                     OutcomeMaker maker = new OutcomeMaker(object, code, room);
                     maker.keepToQuota(Objects.requireNonNull(namespaces.find(address.generation)).quotaStep);
+                    maker.noteStaged(stagedCallsOf(stored));
                     begun.makers.put(address, maker);
                     proposed.add(address);
                 }
@@ -264,6 +266,15 @@ public class UserCalls implements CallHook {
             return nanos;
         });
         return begun;
+    }
+
+    private static Set<Long> stagedCallsOf(StoredObject object) {
+        return object.waits == null
+                ? Set.of()
+                : object.waits.waiters().stream()
+                        .filter(waiter -> waiter.client == null)
+                        .map(waiter -> waiter.number)
+                        .collect(Collectors.toSet());
     }
 
     /** An outcome that cannot be applied is dropped, and its calls are run again. */

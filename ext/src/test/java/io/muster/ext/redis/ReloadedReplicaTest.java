@@ -201,7 +201,7 @@ class ReloadedReplicaTest {
                         .call("$range", slot, Staging.STAGE, batch, 0, new byte[] {'t'}, 1)
                         .bytes());
         CallView write = Caller.reader().call(type, NAME, method, arguments);
-        int begun = Staging.beginWrite(out, false, 0);
+        int begun = Staging.beginWrite(out, false, true);
         out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset())
                 .endSection(begun);
         Object ticket = twins.call(new CallView().wrap(out.array(), 0, out.size()));

@@ -74,11 +74,16 @@ final class AttemptBatch {
                 staged -> {
                     byte[] failure = staged.failure();
                     if (failure == null) {
+                        batcher.onStaged();
                         commit(port, id, staged.receipts(), staged.shares(), WorkerCall.SEND_AGAIN);
                     } else {
                         // Only this node knows of the batch, so nobody will ask for its commit.
                         new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
-                        fail(port, failure);
+                        boolean again = failure[0] == Status.FULL.code() && batcher.mayFindRoom(members.size());
+                        if (again) {
+                            members.forEach(member -> batcher.expectAgain(member, false));
+                        }
+                        fail(port, again ? WorkerCall.SEND_AGAIN : failure);
                     }
                 });
     }

@@ -26,6 +26,9 @@ final class AttemptBatcher {
     /** How often a batch that waits for the one before it looks again. */
     private static final long RETRY_NANOS = 250_000;
 
+    /** How long a node must have staged nothing before it believes that room is not just held by other batches. */
+    private static final long ROOM_PATIENCE_NANOS = 2_000_000_000;
+
     final SetAddress set;
     final int count;
     final long id;
@@ -47,6 +50,10 @@ final class AttemptBatcher {
     private int batchesUnderWay;
     private long firstAttemptsSent;
     private long usedAt;
+
+    private int mostMembers = MOST_MEMBERS;
+    private boolean shortOfRoom;
+    private long shortSince;
 
     AttemptBatcher(AttemptBatchers node, SetAddress set, int count, long id) {
         this.id = id;
@@ -124,7 +131,7 @@ final class AttemptBatcher {
 
     private boolean isComplete(AttemptBatch batch) {
         return (!claims.expectsAttempts() && !batch.hasStrangers)
-                || batch.members.size() >= MOST_MEMBERS
+                || batch.members.size() >= mostMembers
                 || batch.writes.size() >= MOST_PLACES
                 || (node.isCrowded() && batch.writes.bytes() >= WORTH_SENDING_BYTES);
     }
@@ -164,6 +171,19 @@ final class AttemptBatcher {
                 && !batch.hasStrangers
                 && claims.workers() <= batch.members.size() / 4
                 && batch.members.stream().allMatch(member -> member.claim != null);
+    }
+
+    synchronized void onStaged() {
+        shortOfRoom = false;
+        mostMembers = Math.min(MOST_MEMBERS, 2 * mostMembers);
+    }
+
+    /** A batch has found no room. Returns whether its members should come again, in smaller batches and after others. */
+    synchronized boolean mayFindRoom(int members) {
+        shortSince = shortOfRoom ? shortSince : node.nanos();
+        shortOfRoom = true;
+        mostMembers = Math.max(1, members / 4);
+        return members > 1 || node.nanos() - shortSince < ROOM_PATIENCE_NANOS;
     }
 
     synchronized void noteUnclaimed(long unclaimed) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param object its type and name, as they are encoded
  * @param namesLength the length of its three names
  * @param partial set if it can be added to others
- * @param growth what is reserved for it, if it cannot
+ * @param leads whether it is its attempt's first in its step
  */
 @SuppressWarnings("ArrayRecordComponent")
 record AttemptWrite(
@@ -39,7 +39,7 @@ record AttemptWrite(
         int namesLength,
         int length,
         @Nullable Partial partial,
-        int growth) {
+        boolean leads) {
     /** Parsed keys take many times their bytes, so past this much an attempt's writes are staged as they are. */
     private static final long MOST_UNPACKED_BYTES = 4 << 20;
 
@@ -48,7 +48,7 @@ record AttemptWrite(
     private static final byte[] COUNTER = "counter".getBytes(UTF_8);
     private static final byte[] ADD = "add".getBytes(UTF_8);
     private static final byte[] CONTRIBUTE = "contribute".getBytes(UTF_8);
-    private static final byte[] REDUCE = "reduce".getBytes(UTF_8);
+    private static final byte[] ALLREDUCE = "allreduce".getBytes(UTF_8);
 
     /** What a write may share a step with. */
     private enum Company {
@@ -79,11 +79,11 @@ record AttemptWrite(
             String object = objectOf(call, offset);
             Partial partial = partialOf(call);
             boolean isSum = partial == null
-                    ? call.type().is(COUNTER) && call.method().is(ADD)
-                    : partial.isSum() || call.method().is(CONTRIBUTE);
-            int growth = partial == null ? 0 : growthOf(partial);
+                    ? (call.type().is(COUNTER) && call.method().is(ADD))
+                            || (call.type().is(ALLREDUCE) && call.method().is(CONTRIBUTE))
+                    : partial.isSum();
             unpackedBytes += partial == null ? 0 : Math.max(0, partial.bytes() - length);
-            if (partial != null && (growth > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
+            if (partial != null && (partial.growth(null) > mostGrowth || unpackedBytes > MOST_UNPACKED_BYTES)) {
                 partial = null;
             }
             Company company = isSum ? Company.SUMS : partial == null ? Company.SAME_OBJECT : Company.NONE;
@@ -91,7 +91,7 @@ record AttemptWrite(
             step += shares ? 0 : 1;
             int namesLength = call.argumentsOffset() - offset;
             writes.add(new AttemptWrite(
-                    step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, growth));
+                    step, Slots.of(call), object, in.array(), offset, namesLength, length, partial, !shares));
             last = company;
             lastObject = object;
         }
@@ -101,7 +101,7 @@ record AttemptWrite(
     /** Reads what {@link SlotWrites.Entry#writeTo} wrote. */
     static AttemptWrite readStaged(ByteReader in, int slot) {
         boolean isTotal = in.bool();
-        int growth = in.natural();
+        boolean leads = in.bool();
         int length = in.i32();
         int offset = in.skip(length);
         CallView call = new CallView().wrapOperation(in.array(), offset, length);
@@ -109,8 +109,7 @@ record AttemptWrite(
         Partial total =
                 combiner == null ? null : combiner.read(in.array(), call.argumentsOffset(), call.argumentsLength());
         int namesLength = call.argumentsOffset() - offset;
-        return new AttemptWrite(
-                0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, growth);
+        return new AttemptWrite(0, slot, objectOf(call, offset), in.array(), offset, namesLength, length, total, leads);
     }
 
     private static String objectOf(CallView call, int offset) {
@@ -118,13 +117,10 @@ record AttemptWrite(
                 call.bytes(), offset, call.name().offset() + call.name().length() - offset, ISO_8859_1);
     }
 
-    static int growthOf(Partial partial) {
-        return (int) Math.min(partial.growth(null), Integer.MAX_VALUE);
-    }
-
+    /** Contributions stay apart, since a party that had counted already could not be taken out of their total. */
     private static @Nullable Partial partialOf(CallView call) {
         Combiner combiner = Combiners.of(call);
-        return combiner == null || call.method().is(REDUCE) ? null : combiner.of(call);
+        return combiner == null || call.type().is(ALLREDUCE) ? null : combiner.of(call);
     }
 
     private static void requireAllowed(CallView call, Arguments arguments) {

@@ -33,12 +33,12 @@ final class SlotWrites {
     static final class Entry {
         private final byte[] bytes;
         private final @Nullable Partial total;
-        private final int growth;
+        private final boolean leads;
         private long weight;
 
         private Entry(AttemptWrite write) {
             total = write.partial();
-            growth = write.growth();
+            leads = write.leads();
             int length = total == null ? write.length() : write.namesLength();
             bytes = Arrays.copyOfRange(write.bytes(), write.offset(), write.offset() + length);
             weigh();
@@ -64,7 +64,7 @@ final class SlotWrites {
         }
 
         synchronized void writeTo(ByteWriter out) {
-            int begun = Staging.beginWrite(out, total != null, total == null ? growth : AttemptWrite.growthOf(total));
+            int begun = Staging.beginWrite(out, total != null, leads);
             out.raw(bytes);
             if (total != null) {
                 total.writeTo(out);

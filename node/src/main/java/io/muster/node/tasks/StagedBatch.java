@@ -2,13 +2,16 @@ package io.muster.node.tasks;
 
 import static io.muster.protocol.CallHeader.NO_WAIT_LIMIT;
 
+import io.muster.objects.values.CommonResults;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.state.apply.Staging;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Carries out a set's decision on a batch's staged pieces. Any number of nodes may do so at once: a piece that is gone
@@ -98,7 +101,7 @@ final class StagedBatch {
             then.accept(problems);
         }
         for (StagedPiece piece : pieces) {
-            port.call(call.apply(piece), stuck, result -> {
+            callUntilEnded(() -> call.apply(piece), result -> {
                 if (!SetAddress.isOk(result) || SetAddress.valueOf(result) != null) {
                     problems.add(result);
                 }
@@ -107,5 +110,16 @@ final class StagedBatch {
                 }
             });
         }
+    }
+
+    /** A piece of deployed calls takes many calls, and one that is only sent again waits ever longer. */
+    private void callUntilEnded(Supplier<ByteWriter> call, Consumer<byte[]> then) {
+        port.call(call.get(), stuck, result -> {
+            if (Arrays.equals(result, CommonResults.of(false))) {
+                callUntilEnded(call, then);
+            } else {
+                then.accept(result);
+            }
+        });
     }
 }

@@ -154,6 +154,16 @@ public enum LogRules {
         return isSince(4) ? Footprint.onAnyHeap(payloadBytes) : Footprint.atMost(payloadBytes);
     }
 
+    /** Before, a node guessed the room for a task's write, which could then take more, or fail for lack of it. */
+    public boolean forecastsStagedWrites() {
+        return isSince(4);
+    }
+
+    /** Before, a task's write began while its call of a deployed type was still waiting to run. */
+    public boolean ordersStagedWrites() {
+        return isSince(4);
+    }
+
     /** Before, a set kept a worker's unused pieces while it had any lease, and let one lapse that it had yet to hear of. */
     public boolean tiesLeasesToAttempts() {
         return isSince(4);

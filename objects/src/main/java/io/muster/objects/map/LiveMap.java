@@ -5,9 +5,11 @@ import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static java.util.Map.entry;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Forecast;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.ObjectType;
 import io.muster.objects.values.CommonResults;
@@ -23,7 +25,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The methods of a map. It extends its contents rather than holding them, to save each map an object. */
-public final class LiveMap extends Entries {
+public final class LiveMap extends Entries implements Forecast.Source {
     public static final DeclaredType TYPE = new DeclaredType(
             "map",
             LiveMap::new,
@@ -80,6 +82,11 @@ public final class LiveMap extends Entries {
     public ToLongFunction<ByteReader> partWeigher() {
         SavedSizes sizes = new SavedSizes();
         return part -> MapSnapshot.weigh(part, sizes);
+    }
+
+    @Override
+    public Forecast forecast(LogRules rules) {
+        return new MergeForecast(this, rules);
     }
 
     /** The key's value in one of the forms of {@link StoredValues}, or null. */

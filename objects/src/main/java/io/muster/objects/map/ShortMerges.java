@@ -1,5 +1,6 @@
 package io.muster.objects.map;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.KeyOrder;
@@ -164,7 +165,7 @@ final class ShortMerges implements Partial {
         for (Walk given = new Walk(entries); given.isOnEntry(); given.next(), keys++) {
             Object old = cursor.seek(given.in.array(), given.keyFrom, given.keyTo);
             if (old == null) {
-                long weight = Math.max(MOST_WEIGHT_OF_NUMBER, MergeGrowth.denseBytes(given.value.length()));
+                long weight = weightOfNew(given.value);
                 growth.addRoom(given.key(), null, weight);
                 growth.addWeight(given.key(), null, weight);
             } else if (!held.load(old, merge)
@@ -191,6 +192,23 @@ final class ShortMerges implements Partial {
             }
         }
         return true;
+    }
+
+    /** What {@link #tryApply} would reserve. */
+    long roomIn(Entries map, LogRules rules) {
+        KeyTree.Cursor cursor = map.cursor();
+        long room = 0;
+        for (Walk given = new Walk(entries); given.isOnEntry(); given.next()) {
+            if (cursor.seek(given.in.array(), given.keyFrom, given.keyTo) == null) {
+                room += rules.footprint(Entries.roomFor(given.key(), null, weightOfNew(given.value)));
+            }
+            room += merge == Merge.SUM ? given.value.layerBytes() : 0;
+        }
+        return room;
+    }
+
+    private static long weightOfNew(ShortValue value) {
+        return Math.max(MOST_WEIGHT_OF_NUMBER, MergeGrowth.denseBytes(value.length()));
     }
 
     /** The same merges, in the form that can do or refuse anything. */

@@ -5,10 +5,12 @@ import static io.muster.objects.core.ObjectType.Effect.READS;
 import static io.muster.objects.core.ObjectType.Effect.SHRINKS;
 import static io.muster.objects.core.ObjectType.Effect.UPDATES;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Forecast;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A party counts once. A repeat that differs from its first contribution is refused, and a first contribution that
  * is invalid, finds no room or does not fit the round fails the round, since the others would otherwise wait for ever.
  */
-public final class LiveAllreduce extends Rendezvous implements LiveObject.Collective {
+public final class LiveAllreduce extends Rendezvous implements LiveObject.Collective, Forecast.Source {
     public static final DeclaredType TYPE = new DeclaredType(
             "allreduce",
             LiveAllreduce::new,
@@ -103,6 +105,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
             case "abort" -> call.complete(abort(arguments, call));
             default -> throw TYPE.noSuchMethod(call);
         }
+    }
+
+    @Override
+    public Forecast forecast(LogRules rules) {
+        return new RoundForecast(open, this::isOver, rules);
     }
 
     private void readAndContribute(Arguments arguments, Invocation call) {

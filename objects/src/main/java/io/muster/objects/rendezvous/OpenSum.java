@@ -1,5 +1,6 @@
 package io.muster.objects.rendezvous;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Invocation;
 import io.muster.objects.rendezvous.Contribution.Terms;
@@ -32,11 +33,19 @@ final class OpenSum extends OpenRound {
     static OpenSum of(Contributions first, Invocation call) {
         Contributions.Target target = first.target();
         Total total = first.total();
-        call.reserve((long) Long.BYTES * total.layout().length()
-                + call.rules().sums().roomToStart(total)
-                + target.parties() / 8);
+        call.reserve(bytesToOpen(first, call.rules()));
         call.requireRoomToSend(total.resultBytes());
         return new OpenSum(target.round(), target.parties(), target.merge(), new BitSet(), total.toAccumulator());
+    }
+
+    static long bytesToOpen(Contributions first, LogRules rules) {
+        return (long) Long.BYTES * first.total().layout().length()
+                + rules.sums().roomToStart(first.total())
+                + first.target().parties() / 8;
+    }
+
+    Accumulator accumulator() {
+        return accumulator;
     }
 
     @Override

@@ -230,7 +230,7 @@ public final class ObjectHost implements Invocation {
         in.objects.reweigh(key, target);
     }
 
-    /** Whether a timer has rung or {@link #change} has run since this was last asked. */
+    /** Whether a timer has been due or {@link #change} has run since this was last asked. */
     boolean takeChangedOutsideCalls() {
         boolean was = changedOutsideCalls;
         changedOutsideCalls = false;
@@ -511,7 +511,7 @@ public final class ObjectHost implements Invocation {
         if (waiter.client != null) {
             space().clients.released(waiter.client, waiter.sequence, answer, scratch);
         } else {
-            Staging.onAnswer(space(), snapshots, waiter, answer);
+            Staging.onAnswer(space(), snapshots, waiter, answer, rules());
         }
     }
 
@@ -526,6 +526,7 @@ public final class ObjectHost implements Invocation {
             return;
         }
         if (timer != null) {
+            changedOutsideCalls |= timer.time <= clocks.now; // It was due, and will not ring.
             space().room.remove(timer);
         }
         if (timerTime != GroupClocks.NEVER) {

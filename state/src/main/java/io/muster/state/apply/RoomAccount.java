@@ -197,7 +197,7 @@ final class RoomAccount {
 
     /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
     void requireFree(long bytes) {
-        if (bytes > 0 && checked && !fits(data + bytes, data + bytes + records)) {
+        if (bytes > 0 && checked && !isForecast() && !fits(data + bytes, data + bytes + records)) {
             throw shortage();
         }
     }
@@ -271,6 +271,10 @@ final class RoomAccount {
         if (!checked) {
             return;
         }
+        if (isForecast()) {
+            requireExcess(data + moreData - prepaid);
+            return;
+        }
         long total = data + moreData + records + expected + moreRecords;
         if (reserved > 0 && total <= reserved) {
             return;
@@ -296,6 +300,18 @@ final class RoomAccount {
                 throw putOff(wantedBytes);
             }
             clocks.overdrawn = false;
+        }
+    }
+
+    /** Whether the call is a staged write, which passed its checks when it was staged, and whose result is not kept. */
+    private boolean isForecast() {
+        return reserved > 0 && rules().forecastsStagedWrites();
+    }
+
+    /** Its object has changed since it was staged, as when a key has been removed. It waits rather than fail. */
+    private void requireExcess(long bytes) {
+        if (bytes > 0 && bytes > Math.min(room.forStagedWrites().forData(), room.ceiling() - clocks.charged)) {
+            throw putOff(bytes);
         }
     }
 

@@ -2,6 +2,7 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Context;
 import io.muster.objects.core.DeclaredType;
 import io.muster.objects.core.Invocation;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ public final class StagedWrites implements LiveObject {
     /** Its batch is normally applied within milliseconds. After this long, its set is asked whether it ever will be. */
     static final long PATIENCE_MILLIS = 2000;
 
-    private static final int BYTES_PER_WRITE = 256;
+    static final int BYTES_PER_WRITE = 256;
     private static final int MAX_FAILURE_CHARS = 250;
 
     /** Tells this copy from one that a late call stages again after this one has been applied. */
@@ -58,14 +60,17 @@ public final class StagedWrites implements LiveObject {
      * A call with no identity.
      *
      * @param total whether its arguments are those of a combined call
-     * @param room what has been reserved for it
+     * @param leads whether none of its own task's writes is before it in the piece
+     * @param retried whether it has been begun before, and found no room
+     * @param room what is reserved and counted for it, and what it may take when it is made
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Write(boolean total, long room, byte[] call) {
-        /** Reads what {@link Staging#beginWrite} began. */
-        static Write read(ByteReader in) {
+    record Write(boolean total, boolean leads, boolean retried, long room, byte[] call) {
+        /** Reads what {@link Staging#beginWrite} began. Before forecasts, a node's guess was in place of {@code leads}. */
+        static Write read(ByteReader in, LogRules rules) {
             boolean total = in.bool();
-            long growth = in.natural();
+            long growth = rules.forecastsStagedWrites() ? 0 : in.natural();
+            boolean leads = rules.forecastsStagedWrites() && in.bool();
             int length = in.i32();
             int offset = in.skip(length);
             ByteWriter header = new ByteWriter();
@@ -73,10 +78,27 @@ public final class StagedWrites implements LiveObject {
             ByteWriter call = new ByteWriter(header.size() + length).raw(header.array(), 0, header.size());
             Write write = new Write(
                     total,
+                    leads,
+                    false,
                     BYTES_PER_WRITE + Math.max(growth, length),
                     call.raw(in.array(), offset, length).array());
             write.view();
             return write;
+        }
+
+        static Write restore(ByteReader in) {
+            int flags = in.u8();
+            return new Write((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0, in.varint(), in.blob());
+        }
+
+        void save(ByteWriter out) {
+            out.u8((total ? 1 : 0) | (leads ? 2 : 0) | (retried ? 4 : 0))
+                    .varint(room)
+                    .blob(call);
+        }
+
+        Write withRoom(long bytes) {
+            return new Write(total, leads, retried, bytes, call);
         }
 
         CallView view() {
@@ -117,6 +139,13 @@ public final class StagedWrites implements LiveObject {
 
     void answered(long waiter, byte[] result) {
         ended(running.remove(waiter), result);
+    }
+
+    /** The write has had no effect, and is begun again. */
+    void putBack(long waiter) {
+        int place = running.remove(waiter);
+        Write write = Objects.requireNonNull(writes.get(place));
+        writes.set(place, new Write(write.total, write.leads, true, write.room, write.call));
     }
 
     void ended(int place, byte[] result) {
@@ -188,7 +217,7 @@ public final class StagedWrites implements LiveObject {
             for (Write write : saved) {
                 out.bool(write != null);
                 if (write != null) {
-                    out.bool(write.total).varint(write.room).blob(write.call);
+                    write.save(out);
                 }
             }
             if (savedBatches > 1) {
@@ -212,7 +241,7 @@ public final class StagedWrites implements LiveObject {
             running.put(in.varint(), in.natural());
         }
         for (int left = in.count(); left > 0; left--) {
-            add(in.bool() ? new Write(in.bool(), in.varint(), in.blob()) : null);
+            add(in.bool() ? Write.restore(in) : null);
         }
         batches = in.hasMore() ? in.natural() : 1;
     }

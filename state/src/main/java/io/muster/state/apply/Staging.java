@@ -2,8 +2,8 @@ package io.muster.state.apply;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.compat.LogRules;
 import io.muster.objects.core.Arguments;
-import io.muster.objects.core.Combiner;
 import io.muster.objects.core.Partial;
 import io.muster.objects.tasks.TaskSet;
 import io.muster.objects.values.CommonResults;
@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code stage-shared BATCH TURN SET WORKER OTHERS OFFER}: the same. OFFER is for the primary, which may add other
  *       batches' writes, and puts their calls' origins and tags in OTHERS. Then all get a vector of the ticket, the
  *       number of batches and BATCH.
- *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, or why one was refused.
+ *   <li>{@code apply-staged BATCH TURN TICKET}: null once the writes have been made, why one was refused, or false if
+ *       it has got further, and should be called again at once.
  *   <li>{@code discard-staged BATCH TURN}: null.
  * </ul>
  */
@@ -56,16 +57,12 @@ public final class Staging {
     private static final byte[] SHARE_BYTES = SHARE.getBytes(UTF_8);
     private static final byte[] APPLY_BYTES = APPLY.getBytes(UTF_8);
     private static final byte[] DISCARD_BYTES = DISCARD.getBytes(UTF_8);
+    private static final byte[] DELETE_BYTES = "delete".getBytes(UTF_8);
     private static final byte[] NOT_YET = Status.LATER.result("the writes are waiting for room or for their type");
     private static final byte[] NO_ROOM =
             Status.FULL.result("a node is short of memory or disk, so it may not add data");
     private static final byte[] OVER_QUOTA =
             Status.FULL.result("the namespace is over its quota, so it may not add data");
-
-    /** Reserving so much in vain costs less than looking for a write's keys. */
-    private static final int MODEST_ROOM_BYTES = 64 << 10;
-
-    private static final int GROWTH_PER_DENSE_BYTE = 8;
 
     private final TypeTable types;
     private final GroupNamespaces namespaces;
@@ -86,10 +83,10 @@ public final class Staging {
      * Begins one of the writes that follow the arguments of {@code stage}. Its operation fills the section that this returns.
      *
      * @param total whether its arguments are what a {@link Partial} wrote
-     * @param growth what it may add to an object that lacks its keys, if that is more than its size
+     * @param leads whether it is the first of its task's writes there
      */
-    public static int beginWrite(ByteWriter out, boolean total, int growth) {
-        return out.bool(total).varint(growth).beginSection();
+    public static int beginWrite(ByteWriter out, boolean total, boolean leads) {
+        return out.bool(total).bool(leads).beginSection();
     }
 
     static boolean handles(CallView call) {
@@ -123,8 +120,8 @@ public final class Staging {
                     staged = new StagedWrites();
                     staged.batch = batch;
                     staged.turn = turn;
-                    others = read(space, staged, call.method().is(SHARE_BYTES), arguments, in);
-                    reserve(space, call, staged, full);
+                    others = readLabel(staged, call.method().is(SHARE_BYTES), arguments);
+                    reserve(space, call, readWrites(space, staged, in), full);
                     add(space, key, new StoredObject(name, staged));
                 }
                 return staged == null ? Status.WRONG_TYPE.result("the name is taken") : tell(others, staged, replies);
@@ -150,7 +147,7 @@ public final class Staging {
     }
 
     /** Returns OTHERS. */
-    private long[] read(NamespaceState space, StagedWrites staged, boolean shared, Arguments arguments, ByteReader in) {
+    private long[] readLabel(StagedWrites staged, boolean shared, Arguments arguments) {
         staged.set = arguments.bytes("SET");
         staged.worker = arguments.integer("WORKER");
         long[] others = shared ? arguments.longs("OTHERS") : new long[0];
@@ -158,31 +155,15 @@ public final class Staging {
             arguments.longs("OFFER");
         }
         staged.batches = 1 + others.length / 2;
-        while (in.hasMore()) {
-            staged.add(withRoomFor(space, Write.read(in)));
-        }
         return others;
     }
 
-    /** A few bytes of sparse vectors need megabytes, but only for the keys that their map lacks, which their node could not see. */
-    private Write withRoomFor(NamespaceState space, Write write) {
-        long modest = MODEST_ROOM_BYTES + (long) GROWTH_PER_DENSE_BYTE * write.call().length;
-        if (write.room() <= modest) {
-            return write;
+    private PieceRoom readWrites(NamespaceState space, StagedWrites staged, ByteReader in) {
+        PieceRoom room = new PieceRoom(types, space, host.rules());
+        while (in.hasMore()) {
+            staged.add(room.add(Write.read(in, host.rules())));
         }
-        CallView call = write.view();
-        StoredObject object = space.objectOf(call, Slots.keyOf(call));
-        Partial partial = object == null ? null : partialOf(call, write.total());
-        return object == null || partial == null
-                ? write
-                : new Write(write.total(), Math.min(write.room(), modest + partial.growth(object.live)), write.call());
-    }
-
-    private @Nullable Partial partialOf(CallView call, boolean isTotal) {
-        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
-        return isTotal
-                ? combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength())
-                : combiner.of(call);
+        return room;
     }
 
     /** Only those whose writes are in the piece hear of it. Any others send theirs again, and get pieces of their own. */
@@ -196,18 +177,14 @@ public final class Staging {
         return result;
     }
 
-    private void reserve(NamespaceState space, CallView call, StagedWrites staged, boolean full) {
-        long room = 0;
-        for (int place = 0; place < staged.size(); place++) {
-            room += Footprint.atMost(
-                    Objects.requireNonNull(staged.pending(place)).room());
-        }
+    private void reserve(NamespaceState space, CallView call, PieceRoom room, boolean full) {
         if (full || space.overQuota) {
             throw new Refusal(Status.FULL, messageOf(noRoom(space)));
         }
         host.account.begin(call, false, 0);
         host.account.admit(Purpose.ORDINARY);
-        host.account.reserveFootprint(room);
+        host.account.reserveFootprint(room.footprint());
+        host.requireRoomToSend(room.longestNewValue());
         host.account.settle();
     }
 
@@ -224,19 +201,37 @@ public final class Staging {
         StagedWrites staged = (StagedWrites) object.live;
         namespaces.snapshots.beforeChange(space.generation, object);
         boolean putOff = false;
-        for (int place = 0; place < staged.size() && !putOff && staged.failure() == null; place++) {
+        boolean gotFurther = false;
+        boolean mustWait = false;
+        for (int place = 0; place < staged.size() && !putOff && !mustWait && staged.failure() == null; place++) {
             Write write = staged.pending(place);
-            putOff = write != null && !make(space, staged, place, write, replies);
+            if (write != null) {
+                mustWait = mustWait(staged, write);
+                putOff = !mustWait && !make(space, staged, place, write, replies);
+                gotFurther |= !mustWait && !write.retried();
+            }
         }
         space.objects.reweigh(key, object);
         if (staged.failure() != null) {
             return Values.result(staged.failure());
+        }
+        if (mustWait && gotFurther) {
+            return CommonResults.of(false);
         }
         if (putOff || staged.isRunning()) {
             return NOT_YET;
         }
         host.delete(space, key, object, replies);
         return CommonResults.NULL;
+    }
+
+    /** Only another task's call of a deployed type may queue behind one that has yet to end. A delete would end it. */
+    private boolean mustWait(StagedWrites staged, Write write) {
+        return staged.isRunning()
+                && host.rules().ordersStagedWrites()
+                && !(write.leads()
+                        && dispatcher.hook.claims(write.view())
+                        && !write.view().method().is(DELETE_BYTES));
     }
 
     /** Returns false, having done nothing, if the replicas have yet to grant it room. */
@@ -266,7 +261,7 @@ public final class Staging {
             NamespaceState space, CallView call, @Nullable ByteReader total, long room, Replies replies) {
         host.account.cancel();
         host.account.begin(call, space.overQuota, 0);
-        host.account.drawOn(2 * Footprint.atMost(room));
+        host.account.drawOn(host.rules().forecastsStagedWrites() ? room : 2 * Footprint.atMost(room));
         if (total != null) {
             host.combineNext(total, 1);
         }
@@ -276,22 +271,26 @@ public final class Staging {
     }
 
     private ByteReader collapsed(CallView call) {
-        Partial total = Objects.requireNonNull(partialOf(call, true));
+        Partial total = Objects.requireNonNull(PieceRoom.partialOf(types, call, true));
         total.collapse();
         ByteWriter out = new ByteWriter();
         total.writeTo(out);
         return new ByteReader(out.array(), 0, out.size());
     }
 
-    /** A call with no client has stopped waiting. If it was a staged write, that has ended. */
-    static void onAnswer(NamespaceState space, CopyOnWrite snapshots, Waiter waiter, byte[] answer) {
+    /** A call with no client has stopped waiting. If it was a staged write, that has ended, or must wait for room. */
+    static void onAnswer(NamespaceState space, CopyOnWrite snapshots, Waiter waiter, byte[] answer, LogRules rules) {
         int slot = Slots.ofKey(waiter.waits.key);
         for (Waits waits : space.room.byObject()) {
             if (Slots.ofKey(waits.key) == slot
                     && waits.object.live instanceof StagedWrites staged
                     && staged.awaits(waiter.number)) {
                 snapshots.beforeChange(space.generation, waits.object);
-                staged.answered(waiter.number, answer);
+                if (answer[0] == Status.FULL.code() && rules.forecastsStagedWrites()) {
+                    staged.putBack(waiter.number);
+                } else {
+                    staged.answered(waiter.number, answer);
+                }
                 space.objects.reweigh(waits.key, waits.object);
             }
         }
@@ -324,7 +323,7 @@ public final class Staging {
         return found;
     }
 
-    private static ByteReader argumentsOf(CallView call) {
+    static ByteReader argumentsOf(CallView call) {
         return new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
     }
 

@@ -49,6 +49,11 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
                 && Footprint.atMost(growth) <= Math.max(SLIGHT_BYTES, forData);
     }
 
+    /** A task's write cannot be refused once it has been staged, so it may also take half of the reserve. */
+    public Room forStagedWrites() {
+        return new Room(ceiling, (forData + forRecords) / 2, forRecords, diskLow, rules);
+    }
+
     public Room least(Room other) {
         return new Room(
                 Math.min(ceiling, other.ceiling),

@@ -18,15 +18,16 @@ public abstract class StagingStory {
         return Caller.reader().call(type, NAME, method, arguments);
     }
 
+    /** They are one task's. */
     protected Object stage(CallView... writes) {
-        return stageWithGrowth(0, writes);
+        return stage(false, writes);
     }
 
-    protected Object stageWithGrowth(int growth, CallView... writes) {
+    protected Object stage(boolean ofDifferentTasks, CallView... writes) {
         CallView head = Caller.logged().call("$range", SLOT, Staging.STAGE, BATCH, 0, new byte[] {'t'}, 1);
         ByteWriter out = new ByteWriter().raw(head.bytes());
         for (CallView write : writes) {
-            int begun = Staging.beginWrite(out, false, growth);
+            int begun = Staging.beginWrite(out, false, ofDifferentTasks);
             out.raw(write.bytes(), write.operationOffset(), write.end() - write.operationOffset());
             out.endSection(begun);
         }

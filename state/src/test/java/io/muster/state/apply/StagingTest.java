@@ -2,6 +2,8 @@ package io.muster.state.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.CallView;
+import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Status;
 import io.muster.state.Caller;
@@ -10,7 +12,15 @@ import io.muster.state.api.AbandonedBatch;
 import io.muster.state.core.Room;
 import io.muster.state.core.Slots;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class StagingTest extends StagingStory {
     @Test
@@ -87,11 +97,75 @@ class StagingTest extends StagingStory {
         apply(stage(write("map", "merge", "old", one)));
         replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
 
-        assertThat(stageWithGrowth(8_000_000, write("map", "merge", "new", one)))
-                .isEqualTo(Status.FULL);
-        assertThat(apply(stageWithGrowth(8_000_000, write("map", "merge", "old", one))))
-                .isNull();
+        assertThat(stage(write("map", "merge", "new", one))).isEqualTo(Status.FULL);
+        assertThat(apply(stage(write("map", "merge", "old", one)))).isNull();
         assertThat(((long[]) replica.call(write("map", "get", "old")))[7]).isEqualTo(2);
+    }
+
+    private static SparseDoubles scattered(int length, int given, double scale) {
+        int[] places = IntStream.range(0, given).map(i -> i * (length / given)).toArray();
+        return new SparseDoubles(
+                length,
+                places,
+                IntStream.of(places).mapToDouble(i -> scale * (i + 0.1)).toArray());
+    }
+
+    private static Map<String, Object> keys(int count, IntFunction<Object> value) {
+        return IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> "k" + i, value::apply));
+    }
+
+    static Stream<List<CallView>> writesThatOutgrowTheirBytes() {
+        return Stream.of(
+                List.of(write("map", "merge-all", keys(1000, _ -> scattered(2000, 1, 1)))),
+                List.of(write("map", "merge-all", keys(30_000, i -> i == 0 ? new double[100] : 1))),
+                List.of(write("map", "merge-all", keys(30_000, _ -> 1))),
+                List.of(write("map", "merge-and-get", "k", scattered(1_000_000, 1, 1))),
+                List.of(write("allreduce", "contribute", 1_000_000, 0, 0, "sum", new double[4])),
+                List.of(write("allreduce", "contribute", 1, 0, 0, "sum", scattered(1_000_000, 1, 1))),
+                DoubleStream.of(1, 1e-20, 1e-40, 1e-60)
+                        .mapToObj(scale -> write("map", "merge-all", keys(50, _ -> scattered(4000, 600, scale))))
+                        .toList());
+    }
+
+    @ParameterizedTest
+    @MethodSource("writesThatOutgrowTheirBytes")
+    void writesAreRefusedWhenStagedOrElseTakeNoMoreThanWasCounted(List<CallView> writes) {
+        replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
+        assertThat(stage(writes.toArray(CallView[]::new))).isEqualTo(Status.FULL);
+        replica.state.allow(Room.UNLIMITED);
+        Object ticket = stage(writes.toArray(CallView[]::new));
+        replica = replica.restored();
+        long counted = replica.state.view().bytes();
+        replica.state.allow(new Room(0, -1, -1, false));
+        assertThat(apply(ticket)).isNull();
+        assertThat(replica.state.view().bytes()).isLessThan(counted + counted / 10);
+    }
+
+    @Test
+    void aMergeWhoseKeyHasGoneSinceItWasStagedWaitsForRoom() {
+        SparseLongs one = new SparseLongs(1_000_000, new int[] {7}, new long[] {1});
+        apply(stage(write("map", "merge", "k", one)));
+        Object ticket = stage(write("map", "merge", "k", one));
+        replica.call(Caller.generated(1, 1).call("map", NAME, "delete"));
+        replica.state.allow(new Room(Long.MAX_VALUE / 2, 1 << 20, 2 << 20, false));
+        assertThat(apply(ticket)).isEqualTo(Status.LATER);
+        replica.state.allow(Room.UNLIMITED);
+        assertThat(apply(ticket)).isNull();
+        assertThat(((long[]) replica.call(write("map", "get", "k")))[7]).isEqualTo(1);
+    }
+
+    @Test
+    void aBatchThatBecameOverdueDuringABackupIsFoundThoughACallResetsItsTimer() {
+        callSet(replica, 1, "grant", 1, 7, true, 3, "ada", 60_000, 1, false, null);
+        callSet(replica, 2, "decide", 1, BATCH, new long[] {0}, new long[] {0, 1, 1}, 0);
+        assertThat(replica.state.view().abandonedBatches()).isEmpty();
+        replica.range("pause", 7);
+        replica.pass(300);
+        replica.range("resume", 7);
+        assertThat(callSet(replica, 3, "release", 8)).isNull();
+        assertThat(replica.state.view().abandonedBatches())
+                .map(AbandonedBatch::batch)
+                .containsExactly(BATCH);
     }
 
     @Test

@@ -3,15 +3,23 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Muster;
+import io.muster.client.Task;
 import io.muster.client.engine.Operations;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.Vector;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,5 +69,50 @@ class StagedRoomStoriesTest extends TaskStory {
         assertThat(Arrays.stream(total).distinct()).containsExactly(3);
         world.runFor(5 * SECOND);
         assertThat(objectsOnA()).as("the set and the map").isEqualTo(2);
+    }
+
+    private static final int LENGTH = 20_000;
+
+    /** Each is a few bytes, and takes 160 KB or more. */
+    private static void writeSparsely(Task task) {
+        SparseDoubles one = new SparseDoubles(LENGTH, new int[] {task.index()}, new double[] {1});
+        task.counter(ON_B).add(1);
+        task.map(SUM).merge("all", one);
+        task.map(ON_A + "own").merge("k" + task.index(), one);
+        task.allreduce(TAG + "ring", 64).contribute(0, one);
+    }
+
+    private List<Answer> runFleet(int count, Consumer<Task> body) {
+        return workers(4, this::clientOf, a, b, c).stream()
+                .map(worker -> work(worker, tasksOf(worker, count).withMaxAttempts(1000), body))
+                .toList();
+    }
+
+    @Test
+    void aSetThatFillsTheSmallestNodeGoesOnOnceThereIsRoom() {
+        limit(b, 6 << 20);
+        limit(c, 200 << 20);
+        List<Answer> refused = runFleet(64, StagedRoomStoriesTest::writeSparsely);
+        assertThat(refused).allMatch(run -> resultOf(run).status() == Status.FULL);
+        assertThat(bytesOn(b)).isBetween(4L << 20, 7L << 20);
+
+        limit(b, 100 << 20);
+        List<Answer> runs = runFleet(64, StagedRoomStoriesTest::writeSparsely);
+        until(c, Moment.BATCH_DECIDED);
+        restart(c);
+        assertAllSucceed(runs);
+        double[] expected = new double[LENGTH];
+        Arrays.fill(expected, 0, 64, 1);
+        Muster reader = clientOf(a).muster();
+        assertThat(valueOf(reader.counter(ON_B).getAsync())).isEqualTo(64);
+        assertThat(valueOf(reader.map(SUM).getAsync("all"))).isEqualTo(expected);
+        assertThat(valueOf(reader.callAsync("allreduce", TAG + "ring", "total", 0)))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void attemptsThatFitOneByOneButNotAllAtOnceAreNotRefused() {
+        limit(b, 6 << 20);
+        assertAllSucceed(runFleet(24, task -> task.value(ON_B).set(new byte[600_000])));
     }
 }

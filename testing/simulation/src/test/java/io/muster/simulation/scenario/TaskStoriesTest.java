@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.muster.client.Task;
 import io.muster.protocol.Status;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TaskStoriesTest extends TaskStory {
     @Test
@@ -264,6 +266,34 @@ class TaskStoriesTest extends TaskStory {
         assertNoAnswerFor(200 * MILLISECOND, finish);
         resultOf(raw(worker, "abort"));
         assertReturns(finish, Vector.of(new long[0]));
+        assertThat(sum()).isEqualTo(1L);
+    }
+
+    private List<Answer> contributeTogether(String set, int count) {
+        return workers(count, this::clientOnlyOf, c).stream()
+                .map(worker -> work(
+                        worker,
+                        worker.muster().tasks(set, count),
+                        task -> task.allreduce(SUM, 8).contribute(0, new long[] {task.index()})))
+                .toList();
+    }
+
+    @Test
+    void equalRepeatsOfContributionsPassBesideNewOnes() {
+        assertAllSucceed(contributeTogether("first", 3));
+        assertAllSucceed(contributeTogether("mixed", 8));
+        assertAllSucceed(contributeTogether("again", 8));
+        assertReturns(
+                clientOf(a).follow(clientOf(a).muster().callAsync("allreduce", SUM, "total", 0)),
+                Vector.of(new long[] {28}));
+    }
+
+    @Test
+    @ExpectedToFail("nothing can foresee a write that comes after its body has returned")
+    void aSetThatIsReportedDoneHasAllItsTasksWrites() {
+        List<Task> leaked = new ArrayList<>();
+        assertAllSucceed(List.of(work(clientOf(c), 1, leaked::add)));
+        catchThrowable(() -> leaked.getFirst().map(SUM).merge("k", 1));
         assertThat(sum()).isEqualTo(1L);
     }
 }

@@ -1,0 +1,21 @@
+package io.muster.objects.core;
+
+import io.muster.objects.compat.LogRules;
+import io.muster.protocol.ByteReader;
+
+/**
+ * Reckons, without making them, what a run of calls would reserve in one object. It is for calls that can add far more
+ * than their own bytes, and is the same on every replica.
+ */
+public interface Forecast {
+    /** The footprint that the next call adds, or 0 for any other kind of call. Throws as it would for bad arguments. */
+    long roomFor(String method, ByteReader arguments);
+
+    /** The length of the longest new value that the calls make, for {@link Invocation#requireRoomToSend}. */
+    long longestNewValue();
+
+    /** An object that has such calls. It must not change while a forecast is in use. */
+    interface Source {
+        Forecast forecast(LogRules rules);
+    }
+}

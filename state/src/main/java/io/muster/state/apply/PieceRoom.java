@@ -1,0 +1,107 @@
+package io.muster.state.apply;
+
+import io.muster.objects.compat.LogRules;
+import io.muster.objects.core.Combiner;
+import io.muster.objects.core.Forecast;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.objects.core.Partial;
+import io.muster.objects.values.Footprint;
+import io.muster.objects.values.Refusal;
+import io.muster.protocol.CallView;
+import io.muster.protocol.MalformedException;
+import io.muster.state.apply.StagedWrites.Write;
+import io.muster.state.core.Slots;
+import io.muster.state.namespace.NamespaceState;
+import io.muster.state.namespace.StoredObject;
+import io.muster.state.types.TypeTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reckons the room for a piece's writes as it is staged: what each would reserve if they were made at once, in order. */
+final class PieceRoom {
+    /** Before forecasts, a node's guess up to this was taken as it came. */
+    private static final int MODEST_ROOM_BYTES = 64 << 10;
+
+    private static final int GROWTH_PER_DENSE_BYTE = 8;
+
+    private final TypeTable types;
+    private final NamespaceState space;
+    private final LogRules rules;
+    private final Map<List<String>, Forecast> forecasts = new HashMap<>();
+    private long footprint;
+
+    PieceRoom(TypeTable types, NamespaceState space, LogRules rules) {
+        this.types = types;
+        this.space = space;
+        this.rules = rules;
+    }
+
+    /** Returns the write with its room. */
+    Write add(Write write) {
+        if (!rules.forecastsStagedWrites()) {
+            Write guessed = write.withRoom(trimmedGuess(write));
+            footprint += Footprint.atMost(guessed.room());
+            return guessed;
+        }
+        long room = Math.max(write.room(), StagedWrites.BYTES_PER_WRITE + growthOf(write));
+        footprint += Math.max(room, rules.footprint(write.call().length));
+        return write.withRoom(room);
+    }
+
+    long footprint() {
+        return footprint;
+    }
+
+    long longestNewValue() {
+        return forecasts.values().stream()
+                .mapToLong(Forecast::longestNewValue)
+                .max()
+                .orElse(0);
+    }
+
+    private long growthOf(Write write) {
+        CallView call = write.view();
+        ObjectType type =
+                types.named(call.bytes(), call.type().offset(), call.type().length());
+        if (type == null || type.combiner() == null) {
+            return 0;
+        }
+        StoredObject found = space.objectOf(call, Slots.keyOf(call));
+        LiveObject object = found != null && found.live.type() == type ? found.live : type.create();
+        if (!(object instanceof Forecast.Source source)) {
+            return 0;
+        }
+        try {
+            return forecasts
+                    .computeIfAbsent(List.of(type.name(), call.name().toString()), _ -> source.forecast(rules))
+                    .roomFor(write.total() ? Combiner.METHOD : call.method().toString(), Staging.argumentsOf(call));
+        } catch (Refusal | MalformedException _) {
+            return 0; // It is refused when it is made.
+        }
+    }
+
+    /** A node took every key of a map for new. */
+    private long trimmedGuess(Write write) {
+        long modest = MODEST_ROOM_BYTES + (long) GROWTH_PER_DENSE_BYTE * write.call().length;
+        if (write.room() <= modest) {
+            return write.room();
+        }
+        CallView call = write.view();
+        StoredObject object = space.objectOf(call, Slots.keyOf(call));
+        Partial partial = object == null ? null : partialOf(types, call, write.total());
+        return object == null || partial == null
+                ? write.room()
+                : Math.min(write.room(), modest + partial.growth(object.live));
+    }
+
+    static @Nullable Partial partialOf(TypeTable types, CallView call, boolean isTotal) {
+        Combiner combiner = Objects.requireNonNull(types.methodOf(call).type().combiner());
+        return isTotal
+                ? combiner.read(call.bytes(), call.argumentsOffset(), call.argumentsLength())
+                : combiner.of(call);
+    }
+}
