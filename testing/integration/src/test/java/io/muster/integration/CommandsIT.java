@@ -78,6 +78,13 @@ class CommandsIT {
     }
 
     @Test
+    void aTaskThatPrintsAnotherEncodingFails() throws Exception {
+        shell.run("tasks latin --count 1 -- sh -c", "printf 'map latin-words merge o\\371 1\\n'")
+                .fails(1, "task 0 printed text that is not UTF-8");
+        assertThat(shell.run("call map latin-words size").succeeds()).isEqualTo("0");
+    }
+
+    @Test
     void aSignalEndsATasksProgramAndGivesTheTaskBack() throws Exception {
         String command = "tasks stopped --count 1 --lease 600s --no-duplicates -- sh -c";
         String halfDone = "trap 'exit 0' TERM; echo counter stopped-sum add 100; sleep 600 & echo $! >&2; wait";
