@@ -8,7 +8,7 @@ public final class SumForecast {
 
     private long secondLayerBytes;
 
-    /** @param held null if the accumulator is yet to be made */
+    /** As {@link Total#roomToMergeInto}. The accumulator is null if it is yet to be made. */
     public long roomToMerge(Total total, @Nullable Accumulator held) {
         if (!total.isFloatingSum()) {
             return 0;

@@ -293,7 +293,7 @@ class TaskStoriesTest extends TaskStory {
     void aSetThatIsReportedDoneHasAllItsTasksWrites() {
         List<Task> leaked = new ArrayList<>();
         assertAllSucceed(List.of(work(clientOf(c), 1, leaked::add)));
-        catchThrowable(() -> leaked.getFirst().map(SUM).merge("k", 1));
+        var unused = catchThrowable(() -> leaked.getFirst().map(SUM).merge("k", 1));
         assertThat(sum()).isEqualTo(1L);
     }
 }
