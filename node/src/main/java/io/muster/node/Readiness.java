@@ -19,6 +19,9 @@ final class Readiness {
     /** Time for a stopping node's last clients to move, and then again for its last replies to get out. */
     private static final long LINGER_MILLIS = 200;
 
+    /** Groups refuse stamps that are a day ahead, so a step of the clock like this may be a fault of its own. */
+    private static final long DOUBTFUL_STEP_MILLIS = 60 * 60 * 1000;
+
     private final int self;
     private final Supplier<ClusterMap> map;
     private final NodeClock clock;
@@ -35,6 +38,7 @@ final class Readiness {
     /** Whether it served with other nodes before this run, so that it may have much to catch up on. */
     private boolean restarted;
 
+    private long timeAtLastTick;
     private long openedAt;
     private long lastNeededAt;
 
@@ -56,6 +60,7 @@ final class Readiness {
     /** Once the replicas are loaded. A cluster of one has nobody to learn the time from. */
     void open() {
         openedAt = clock.now();
+        timeAtLastTick = clock.clusterTime();
         boolean alone = map.get().servingAddresses().size() == 1;
         serving = alone && !groups.all().isEmpty();
         knowsTime = serving;
@@ -104,7 +109,9 @@ final class Readiness {
     void tick(long now) {
         boolean catchingUp = serving && !groups.all().isEmpty() && catchUp.goesOn(groups.isAnyFarBehind(), now);
         condition.setCatchingUp(catchingUp);
-        if (!knowsTime) {
+        boolean stepped = clock.clusterTime() - timeAtLastTick > DOUBTFUL_STEP_MILLIS;
+        timeAtLastTick = clock.clusterTime();
+        if (!knowsTime || stepped) {
             knowsTime = groups.all().stream().anyMatch(GroupReplica::isPrimary);
         }
         boolean unready = catchingUp || (restarted && catchUp.isUndecided(now)) || (serving && !knowsTime);

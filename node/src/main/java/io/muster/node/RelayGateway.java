@@ -59,6 +59,11 @@ record RelayGateway(
     }
 
     @Override
+    public boolean isStuck() {
+        return clock.isStuck();
+    }
+
+    @Override
     public long largestCallBytes() {
         return readiness.largestCallBytes();
     }

@@ -155,15 +155,16 @@ public final class NodeCommand implements Runnable {
     }
 
     private static void serve(ServerSettings settings) {
+        Fatal.logInBackground();
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Fatal.halt(failure));
         Server server = Server.start(settings);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             server.stop();
-            Runtime.getRuntime().halt(0); // A planned stop is a success, though a signal began it.
+            Fatal.exit(0); // A planned stop is a success, though a signal began it.
         }));
         server.awaitDismissal().ifPresent(reason -> {
             System.err.println("muster: stopping, because " + reason + ".");
-            Runtime.getRuntime().halt(CommandFailure.WRONG_USAGE); // A service manager must not start it again.
+            Fatal.exit(CommandFailure.WRONG_USAGE); // A service manager must not start it again.
         });
         System.err.println("muster: this node was removed from its cluster. To add it again, empty " + settings.data()
                 + " and start it with --join.");

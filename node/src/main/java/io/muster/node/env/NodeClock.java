@@ -7,12 +7,15 @@ public final class NodeClock {
     /** A longer gap between turns is this node's own pause, for which it must not blame its peers. */
     private static final long LONGEST_STEP_NANOS = 100_000_000;
 
+    /** By then the peers have long since taken over its groups. */
+    private static final long STUCK_NANOS = 3_000_000_000L;
+
     /** Starts well above 0, which stands for "never" in timestamps. */
     private static final long START_MILLIS = 1_000_000;
 
     private final LongSupplier nanoClock;
-    private long longestStepNanos = LONGEST_STEP_NANOS;
-    private long lastNanos;
+    private volatile long longestStepNanos = LONGEST_STEP_NANOS;
+    private volatile long lastNanos;
     private long steadyNanos;
     private volatile long now = START_MILLIS;
     private volatile long clusterTime;
@@ -36,6 +39,11 @@ public final class NodeClock {
     /** A sleep that was meant is no pause. */
     public void expectSleep(long millis) {
         longestStepNanos = Math.max(LONGEST_STEP_NANOS, millis * 1_100_000);
+    }
+
+    /** Whether the node's thread has stopped moving the clocks, while the caller's runs. */
+    public boolean isStuck() {
+        return nanoClock.getAsLong() - lastNanos > longestStepNanos + STUCK_NANOS;
     }
 
     /** Milliseconds for which this node has been running and not paused. */

@@ -28,6 +28,11 @@ public interface RelayNode {
     /** False while the node is starting, and again once it is stopping. */
     boolean isServing();
 
+    /** Whether the node thread has not turned for seconds. Every timer of a relay then stands still too. */
+    default boolean isStuck() {
+        return false;
+    }
+
     /** The largest call whose copies on their way through the node fit beside its state. */
     long largestCallBytes();
 

@@ -125,6 +125,9 @@ public final class Session {
                 relay.intake.onRoomWanted(this, in.natural());
             } else if (type == Frames.PING) {
                 pong(relay.intake.isInLine(this));
+                if (relay.home.isStuck()) {
+                    relay.sessions.tellToMoveOn(this);
+                }
             } else if (type == Frames.ROUTES_WANTED) {
                 sendFrame(Frames.ROUTES, out -> out.raw(relay.home.routes()));
             } else if (type == Frames.SHORTCUT) {
@@ -405,7 +408,7 @@ public final class Session {
             // In one write, or a client that is only trying this node could move here before it hears the rest.
             ByteWriter out = new ByteWriter();
             writeFrame(out, Frames.WELCOME, body -> Greeting.write(body, relay.home, relay.random));
-            toldToMove = relay.sessions.isShedding() || !relay.home.isServing();
+            toldToMove = relay.sessions.isShedding() || !relay.home.isServing() || relay.home.isStuck();
             if (toldToMove) {
                 writeFrame(out, Frames.MOVE_ON, _ -> {});
             }

@@ -1,9 +1,14 @@
 package io.muster.server.net;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.PrintStream;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,13 +17,40 @@ public final class Fatal {
     private static final Logger LOG = LoggerFactory.getLogger(Fatal.class);
     private static final int EXIT_STATUS = 70;
 
+    private static final Duration LAST_WORDS = Duration.ofSeconds(2);
+
+    private static volatile @Nullable BackgroundLog log;
+
     private Fatal() {}
 
     public static void halt(Throwable cause) {
         try {
             LOG.error("Halting: thread {} failed", Thread.currentThread().getName(), cause);
         } finally {
-            Runtime.getRuntime().halt(EXIT_STATUS);
+            exit(EXIT_STATUS);
+        }
+    }
+
+    /** From now on no thread waits for whoever reads stderr, unless the process is ending, and then only briefly. */
+    public static void logInBackground() {
+        log = new BackgroundLog(System.err);
+        System.setErr(new PrintStream(log, true, UTF_8));
+        Runtime.getRuntime().addShutdownHook(new Thread(Fatal::drainLog));
+    }
+
+    /** Runs no shutdown hooks. */
+    public static void exit(int status) {
+        try {
+            drainLog();
+        } finally {
+            Runtime.getRuntime().halt(status);
+        }
+    }
+
+    private static void drainLog() {
+        BackgroundLog draining = log;
+        if (draining != null) {
+            draining.drain(LAST_WORDS);
         }
     }
 

@@ -1,0 +1,59 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.env.Lane;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.simulation.model.ModelRequest;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One node answers its clients, but cannot do their work. */
+class UnfitNodeStoriesTest extends Story {
+    private static final ModelRequest LARGE =
+            ModelRequest.of("value", TAG + "model", "set", (Object) new byte[64 << 10]);
+
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3);
+    }
+
+    @Test
+    void aCutOffNodeWhoseClockJumpsGivesOutNoStampsThatTheOthersRefuse() {
+        Cut cut = network.drop(around(c));
+        world.runFor(2 * SECOND);
+        c.stepWallClock(2 * 24 * 60 * MINUTE);
+        world.runFor(2 * SECOND);
+        assertReturns(clientOf(c).call(ADD), 1L);
+        cut.heal();
+    }
+
+    @Test
+    @ExpectedToFail("a primary whose bulk links carry nothing keeps its groups, as its heartbeats pass")
+    void aPrimaryThatCannotSendLargePacketsGivesWay() {
+        assertThat(isLargeCallAnsweredWithoutBulkLinksOf(a, clientOnlyOf(b))).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a node whose bulk links carry nothing keeps its clients, as it answers their pings")
+    void theClientsOfSuchANodeMoveOn() {
+        assertThat(isLargeCallAnsweredWithoutBulkLinksOf(c, clientOf(c))).isTrue();
+    }
+
+    private boolean isLargeCallAnsweredWithoutBulkLinksOf(Machine machine, SimulatedClient client) {
+        resultOf(client.call(ADD));
+        Cut cut = network.drop(around(machine).and(packet -> packet.lane() == Lane.BULK));
+        Answer answer = client.call(LARGE);
+        boolean answered =
+                world.runUntil(answer::isGiven, 20 * SECOND) && answer.result().isOk();
+        cut.heal();
+        return answered;
+    }
+}
