@@ -16,5 +16,4 @@ looking like a new one.
 
 **Tests.** `GivenUpWaitsTest`.
 
-**In Python.** The same rule. `test_given_up_waits.py::test_random_waits_give_ups_and_deletes_lose_no_item_or_permit` and the traces of deletes show
-it.
+**In Python.** The same rule, which the traces of deletes show.

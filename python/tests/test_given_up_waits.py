@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import random
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -101,36 +100,30 @@ def test_a_resumed_wait_ends_at_its_own_limit(run, client, name):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, proxy, seed):
-    """Only what was put before a delete may be missing. Connections are cut, so that calls overtake one another."""
+    """Only what was put before a delete may be missing. Now and then replies are lost, and the connection is cut."""
     draw, put, taken, deleted = random.Random(seed), [], [], set()
     client.semaphore("slots").init(2)
-    stop = threading.Event()
-
-    def cut_now_and_then():
-        while not stop.wait(0.05):
-            proxy.cut()
-
-    with ThreadPoolExecutor(1) as pool, muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
-        pool.submit(cut_now_and_then)
-        try:
-            for _ in range(150):
-                hasty = worker.with_deadline(draw.choice([0.0005, 0.003, 0.02]))
-                action, limit = draw.randrange(12), draw.choice([None, 0, 0.01])
-                with contextlib.suppress(muster.MusterError):
-                    if action < 4:
-                        client.queue("jobs").put(len(put))
-                        put.append(len(put))
-                    elif action < 9:
-                        taken.append(
-                            hasty.queue("jobs").take(limit=limit) if action < 7 else hasty.queue("jobs").poll()
-                        )
-                    elif action < 11:
-                        client.semaphore("slots").release(hasty.semaphore("slots").acquire())
-                    else:
-                        worker.queue("jobs").delete()
-                        deleted.update(put)
-        finally:
-            stop.set()
+    with muster.Client(proxy.address, nodes="only-given", namespace=run) as worker:
+        for turn in range(150):
+            hasty = worker.with_deadline(draw.choice([0.0005, 0.003, 0.02]))
+            action, limit = draw.randrange(14), draw.choice([None, 0, 0.01])
+            worker.counter("connected").get()
+            loses_replies = proxy.lose_replies = draw.random() < 0.1 and action < 13
+            with contextlib.suppress(muster.MusterError):
+                if action < 6:
+                    put.append(len(put))
+                    client.queue("jobs").put(put[-1])
+                elif action < 9:
+                    taken.append(hasty.queue("jobs").take(limit=limit))
+                elif action < 11:
+                    taken.append(hasty.queue("jobs").poll())
+                elif action < 13:
+                    client.semaphore("slots").release(hasty.semaphore("slots").acquire())
+                elif turn < 50:
+                    worker.queue("jobs").delete()
+                    deleted.update(put)
+            if loses_replies:
+                proxy.cut()
     found = [item for item in taken if item is not None] + list(iter(client.queue("jobs").poll, None))
     assert len(found) == len(set(found))
     assert set(put) - deleted <= set(found)
