@@ -164,15 +164,17 @@ final class MarkFile implements Closeable {
         }
         if (Files.notExists(path, NOFOLLOW_LINKS)) {
             Files.createFile(path, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-            // Takes its page now, so that shared memory filling up later cannot fail a write.
-            Files.write(path, new byte[1]);
         }
         var found = Files.readAttributes(path, PosixFileAttributes.class, NOFOLLOW_LINKS);
         if (!found.isRegularFile()
-                || found.size() == 0
                 || !found.permissions().equals(OWNER_ONLY)
                 || !found.owner().equals(Files.getOwner(Path.of("/proc/self")))) {
             throw new IOException(path + " is not a mark that only this user can change");
+        }
+        if (found.size() == 0) {
+            // Takes its page now, so that shared memory filling up later cannot fail a write. It may have been full
+            // last time.
+            Files.write(path, new byte[1]);
         }
         return path;
     }

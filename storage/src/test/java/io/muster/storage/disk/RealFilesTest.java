@@ -231,6 +231,15 @@ class RealFilesTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
+    void aMarkThatFullMemoryLeftEmptyIsUsedOnceThereIsRoom() throws Exception {
+        lineageOfOneRun();
+        Files.write(MarkFile.pathFor(folder), new byte[0]);
+
+        assertThat(lineageOfOneRun()).isEqualTo(lineageOfOneRun());
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
     void theMarkFollowsAFolderThatMovesAndGivesAwayTheOneLeftBehind(@TempDir Path elsewhere) throws Exception {
         long lineage = lineageOfOneRun();
         copy(folder, elsewhere);
