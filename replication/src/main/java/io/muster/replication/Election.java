@@ -179,6 +179,6 @@ final class Election {
 
     private boolean isMajority(Set<Integer> supporters) {
         Membership membership = state.log.membership();
-        return membership.voters().stream().filter(supporters::contains).count() >= membership.majority();
+        return membership.isQuorum(supporters::contains);
     }
 }

@@ -340,7 +340,7 @@ public final class Leader {
                         urgent));
     }
 
-    /** The highest value that a majority of the voters has reached. */
+    /** The highest value that a quorum of the voters has reached. */
     private long quorum(long own, ToLongFunction<Progress> reached) {
         int count = 0;
         if (selfVotes) {
@@ -350,7 +350,17 @@ public final class Leader {
             quorumScratch[count++] = reached.applyAsLong(progress);
         }
         Arrays.sort(quorumScratch);
-        return quorumScratch[count - log.membership().majority()];
+        Membership membership = log.membership();
+        long byMajority = quorumScratch[count - membership.majority()];
+        if (!membership.isSwap()) {
+            return byMajority;
+        }
+        long byHalf = quorumScratch[count / 2];
+        boolean isEnough = membership.isQuorum(node -> {
+            Progress progress = progressOf(node);
+            return (progress == null ? own : reached.applyAsLong(progress)) >= byHalf;
+        });
+        return isEnough ? byHalf : byMajority;
     }
 
     private void matchProgressToMembership() {

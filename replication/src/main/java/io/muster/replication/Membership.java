@@ -2,10 +2,12 @@ package io.muster.replication;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
  *
  * @param planVersion the newest placement plan that the group has followed
  * @param admittedLife the life of the learner that this change made a voter, or 0
+ * @param isSwap whether the last voter is taking the place of the one before it. A quorum is then a majority both of the
+ *     old voters and of the new, as in Raft's joint consensus, so the group can do without the two at once.
  * @param splits where the log has had {@link Entry#SPLIT} entries, up to this point
  */
 public record Membership(
@@ -21,12 +25,13 @@ public record Membership(
         List<Integer> voters,
         List<Integer> learners,
         long admittedLife,
+        boolean isSwap,
         List<LogPosition> splits) {
     /** What a replica with no state knows. */
-    public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0, List.of());
+    public static final Membership UNKNOWN = new Membership(0, 0, List.of(), List.of(), 0, false, List.of());
 
     public static Membership founding(List<Integer> voters, long planVersion) {
-        return new Membership(1, planVersion, List.copyOf(voters), List.of(), 0, List.of());
+        return new Membership(1, planVersion, List.copyOf(voters), List.of(), 0, false, List.of());
     }
 
     public boolean isVoter(int node) {
@@ -51,9 +56,21 @@ public record Membership(
         return voters.size() / 2 + 1;
     }
 
-    /** Whether the other voters could not make a majority without one of these many. */
-    boolean isInEveryQuorum(long count) {
-        return voters.size() - count < majority();
+    /** The two voters of a swap, the one that leaves first. Otherwise none. */
+    public List<Integer> swapping() {
+        return isSwap ? voters.subList(voters.size() - 2, voters.size()) : List.of();
+    }
+
+    /** A swap has an even number of voters, and half of them are enough if those are both old and new. */
+    boolean isQuorum(Predicate<Integer> agrees) {
+        long count = voters.stream().filter(agrees).count();
+        return count >= majority()
+                || (isSwap && 2 * count == voters.size() && swapping().stream().noneMatch(agrees));
+    }
+
+    /** Whether the other voters could not make a quorum without one of these. */
+    boolean isInEveryQuorum(Predicate<Integer> these) {
+        return !isQuorum(these.negate());
     }
 
     /**
@@ -65,23 +82,30 @@ public record Membership(
     }
 
     Membership withLearner(int node, long plan) {
-        return new Membership(version + 1, plan, voters, plus(learners, node), 0, splits);
+        return new Membership(version + 1, plan, voters, plus(learners, node), 0, false, splits);
     }
 
     Membership withVoter(int node, long life, long plan) {
-        return new Membership(version + 1, plan, plus(voters, node), minus(learners, node), life, splits);
+        return new Membership(version + 1, plan, plus(voters, node), minus(learners, node), life, false, splits);
+    }
+
+    /** The next change must remove one of the two. */
+    Membership withVoterInPlaceOf(int leaving, int node, long life, long plan) {
+        List<Integer> all = plus(plus(minus(voters, leaving), leaving), node);
+        return new Membership(version + 1, plan, all, minus(learners, node), life, true, splits);
     }
 
     Membership without(int node, long plan) {
-        return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0, splits);
+        return new Membership(version + 1, plan, minus(voters, node), minus(learners, node), 0, false, splits);
     }
 
     Membership withSplit(LogPosition split) {
-        return new Membership(version, planVersion, voters, learners, admittedLife, plus(splits, split));
+        return new Membership(version, planVersion, voters, learners, admittedLife, isSwap, plus(splits, split));
     }
 
+    /** Lives are odd, so an even one can mark a swap, and memberships from before there were any read as they did. */
     public ByteWriter write(ByteWriter out) {
-        out.varint(version).varint(planVersion).i64(admittedLife);
+        out.varint(version).varint(planVersion).i64(isSwap ? admittedLife - 1 : admittedLife);
         writeNodes(out, voters);
         writeNodes(out, learners);
         out.varint(splits.size());
@@ -92,8 +116,14 @@ public record Membership(
     public static Membership read(ByteReader in) {
         long version = in.varint();
         long planVersion = in.varint();
-        long admittedLife = in.i64();
-        return new Membership(version, planVersion, readNodes(in), readNodes(in), admittedLife, readSplits(in));
+        long life = in.i64();
+        boolean isSwap = life != 0 && life % 2 == 0;
+        List<Integer> voters = readNodes(in);
+        if (isSwap && (voters.isEmpty() || voters.size() % 2 != 0)) {
+            throw new MalformedException("a swap cannot have " + voters.size() + " voters");
+        }
+        return new Membership(
+                version, planVersion, voters, readNodes(in), isSwap ? life + 1 : life, isSwap, readSplits(in));
     }
 
     private static List<LogPosition> readSplits(ByteReader in) {

@@ -1,26 +1,35 @@
 package io.muster.replication;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** Chooses a leader's next step towards a target set of voters. It adds before it removes, so no step lowers safety. */
+/**
+ * Chooses a leader's next step towards a target set of voters. It adds before it removes, so no step lowers safety. A
+ * newcomer takes the place of the voter that leaves the others best spread, so no step puts more of a quorum in one zone.
+ */
 record Move(Leader leader, RaftState state, long planVersion, List<Integer> target) {
     void step() {
         Membership now = state.log.membership();
+        if (now.isSwap()) {
+            List<Integer> unwanted = surplusAmong(now.swapping());
+            drop(now, (unwanted.isEmpty() ? now.swapping() : unwanted).getFirst());
+            return;
+        }
         for (int learner : now.learners()) {
             if (!target.contains(learner)) {
                 leader.changeMembership(now.without(learner, planVersion));
                 return;
             }
         }
-        if (now.voters().size() > target.size() && dropSurplusVoter(now)) {
+        if (now.voters().size() > target.size() && drop(now, bestToLeave(now.voters()))) {
             return;
         }
         for (int learner : now.learners()) {
             Progress progress = Objects.requireNonNull(leader.progressOf(learner));
             if (leader.keepsUp(progress) && progress.admittedLife == progress.life) {
-                leader.changeMembership(now.withVoter(learner, progress.life, planVersion));
+                promote(now, learner, progress.life);
                 return;
             }
         }
@@ -30,18 +39,33 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
                 .ifPresent(node -> leader.changeMembership(now.withLearner(node, planVersion)));
     }
 
-    private boolean dropSurplusVoter(Membership now) {
-        List<Integer> surplus = now.voters().stream()
-                .filter(node -> !target.contains(node))
-                .sorted(Comparator.comparing(this::isHealthy).thenComparing(node -> node == state.self))
-                .toList();
-        int leaving = surplus.getFirst();
+    /** One more voter raises the majority only if their number was odd. */
+    private void promote(Membership now, int learner, long life) {
+        Membership added = now.withVoter(learner, life, planVersion);
+        boolean swaps = now.voters().size() == target.size() && target.size() % 2 == 1;
+        leader.changeMembership(
+                swaps ? now.withVoterInPlaceOf(bestToLeave(added.voters()), learner, life, planVersion) : added);
+    }
+
+    private int bestToLeave(List<Integer> voters) {
+        Comparator<Integer> byCrowdingLeft = Comparator.comparingInt(leaving -> state.host.crowdingOf(
+                voters.stream().filter(node -> !node.equals(leaving)).toList()));
+        return Collections.min(
+                surplusAmong(voters),
+                byCrowdingLeft.thenComparing(this::isHealthy).thenComparing(node -> node == state.self));
+    }
+
+    private List<Integer> surplusAmong(List<Integer> voters) {
+        return voters.stream().filter(node -> !target.contains(node)).toList();
+    }
+
+    private boolean drop(Membership now, int leaving) {
         if (leaving == state.self) {
             leader.handOverToAny(target);
             return false;
         }
         Membership next = now.without(leaving, planVersion);
-        if (next.voters().stream().filter(this::isHealthy).count() < next.majority()) {
+        if (!next.isQuorum(this::isHealthy)) {
             return false;
         }
         leader.changeMembership(next);

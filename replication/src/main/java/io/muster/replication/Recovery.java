@@ -234,9 +234,8 @@ final class Recovery {
     }
 
     private boolean hasIntactQuorum(Membership membership) {
-        return membership.isInEveryQuorum(membership.voters().stream()
-                .filter(node -> (node == state.self || responses.containsKey(node)) && standingOf(node) != Trust.LOST)
-                .count());
+        return membership.isInEveryQuorum(
+                node -> (node == state.self || responses.containsKey(node)) && standingOf(node) != Trust.LOST);
     }
 
     private long count(Membership membership, Trust standing) {

@@ -81,6 +81,11 @@ public interface ReplicaHost {
     /** Where the group is meant to be. A replica that all its peers have left behind asks there. */
     List<Integer> plannedNodes();
 
+    /** Higher as more of these nodes share a zone or a machine, and so could fail together. */
+    default int crowdingOf(List<Integer> nodes) {
+        return 0;
+    }
+
     /** The node needs entries that are gone. Repeated for as long as that is so. */
     void sendSnapshot(int node);
 

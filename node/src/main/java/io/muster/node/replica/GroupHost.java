@@ -7,6 +7,7 @@ import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.replication.Entry;
@@ -16,7 +17,9 @@ import io.muster.replication.MessageCodec;
 import io.muster.replication.RaftMessage;
 import io.muster.replication.ReplicaHost;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -178,6 +181,20 @@ final class GroupHost implements ReplicaHost {
     @Override
     public List<Integer> plannedNodes() {
         return services.map().get().nodesOf(id);
+    }
+
+    /** Zones weigh more, since a machine's nodes are in one zone too. */
+    @Override
+    public int crowdingOf(List<Integer> nodes) {
+        List<Member> members = nodes.stream()
+                .map(services.map().get()::member)
+                .filter(Objects::nonNull)
+                .toList();
+        return nodes.size() * repeatsAmong(members, Member::zone) + repeatsAmong(members, Member::machine);
+    }
+
+    private static int repeatsAmong(List<Member> members, Function<Member, String> place) {
+        return members.size() - (int) members.stream().map(place).distinct().count();
     }
 
     @Override

@@ -415,7 +415,8 @@ public final class Machine {
         if (node != null) {
             node.node().replicas().stream()
                     .filter(replica -> replica.id() == group && !node.hasHandedOver(replica))
-                    .forEach(replica -> audit.applying(replica.report()));
+                    .forEach(replica -> audit.applying(
+                            replica.report(), replica.replica.log().membership().swapping()));
         }
     }
 

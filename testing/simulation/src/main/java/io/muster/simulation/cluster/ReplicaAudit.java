@@ -56,16 +56,16 @@ final class ReplicaAudit {
     }
 
     /** Entries that wait their turn are checked when they commit, as the voters and the primary may change meanwhile. */
-    void committedAhead(ReplicaReport primary, long commit) {
+    void committedAhead(ReplicaReport primary, List<Integer> swapping, long commit) {
         EntryId id = new EntryId(primary.group(), commit, primary.term());
         if (commit > checkedThrough.getOrDefault(id.group, 0L) && entries.containsKey(id)) {
-            requireMajority(id, primary);
+            requireMajority(id, primary, swapping);
             checkedThrough.put(id.group, commit);
         }
     }
 
     /** P1 at its source. The history would show a breach only if power failed within the next millisecond. */
-    void applying(ReplicaReport primary) {
+    void applying(ReplicaReport primary, List<Integer> swapping) {
         EntryId id = new EntryId(primary.group(), primary.appliedIndex(), primary.term());
         boolean firstTime = id.index > answeredThrough.getOrDefault(id.group, 0L);
         answeredThrough.merge(id.group, id.index, Math::max);
@@ -73,23 +73,27 @@ final class ReplicaAudit {
             return;
         }
         if (entries.containsKey(id)) {
-            requireMajority(id, primary);
+            requireMajority(id, primary, swapping);
         } else if (firstTime) {
             // An entry of an earlier term is safe only under one of this term.
-            requireMajority(requireNonNull(firstOfTerm.get(List.of((long) id.group, id.term))), primary);
+            requireMajority(requireNonNull(firstOfTerm.get(List.of((long) id.group, id.term))), primary, swapping);
         }
     }
 
-    private void requireMajority(EntryId id, ReplicaReport primary) {
-        long durable = entries.getOrDefault(id, List.of()).stream()
-                .filter(copy ->
-                        copy.mayBeDurable.getAsBoolean() && primary.voters().contains(copy.machine.id()))
-                .map(copy -> copy.machine.id())
-                .distinct()
-                .count();
-        if (2 * durable <= primary.voters().size()) {
-            throw new Violation(
-                    id + " was relied on while on the trusted disks of only " + durable + " of " + primary.voters());
+    /** While one voter takes another's place, it takes a majority without the one, and also without the other. */
+    private void requireMajority(EntryId id, ReplicaReport primary, List<Integer> swapping) {
+        for (int leftOut : swapping.isEmpty() ? List.of(-1) : swapping) {
+            List<Integer> voters =
+                    primary.voters().stream().filter(node -> node != leftOut).toList();
+            long durable = entries.getOrDefault(id, List.of()).stream()
+                    .filter(copy -> copy.mayBeDurable.getAsBoolean() && voters.contains(copy.machine.id()))
+                    .map(copy -> copy.machine.id())
+                    .distinct()
+                    .count();
+            if (2 * durable <= voters.size()) {
+                throw new Violation(
+                        id + " was relied on while on the trusted disks of only " + durable + " of " + voters);
+            }
         }
     }
 

@@ -143,12 +143,19 @@ public final class RunningNode {
             if (replica.isBusy() && !hasHandedOver(replica)) {
                 handedOver.put(replica, replica.appliedIndex());
                 if (replica.report().primary() == node.id()) {
-                    machine.audit().applying(replica.report());
+                    machine.audit()
+                            .applying(
+                                    replica.report(),
+                                    replica.replica.log().membership().swapping());
                 }
             }
             if (replica.commitIndex() > replica.appliedIndex()
                     && replica.report().primary() == node.id()) {
-                machine.audit().committedAhead(replica.report(), replica.commitIndex());
+                machine.audit()
+                        .committedAhead(
+                                replica.report(),
+                                replica.replica.log().membership().swapping(),
+                                replica.commitIndex());
             }
         }
     }
