@@ -362,6 +362,7 @@ public final class Node {
                 groups.digestsCompared(),
                 groups.digestMismatches(),
                 outside.store().outvotedCopies(),
+                epochs.unreachedPartners(),
                 Objects.requireNonNullElse(outside.states().codeOutage(), ""));
     }
 

@@ -63,6 +63,7 @@ class PressureWatchTest {
                 0,
                 0,
                 List.of(),
+                List.of(),
                 "");
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }

@@ -62,7 +62,7 @@ public final class Housekeeper {
         this.self = self;
         gossip = new Gossip(node, map, settings, random);
         primaries = new Primaries(node);
-        suspicions = new Suspicions(settings);
+        suspicions = new Suspicions(settings, gossip::isInReach);
         balancer = new Balancer(settings);
         failureDetector = new FailureDetector(
                 node, settings, message -> gossip.tellDirectory(message, own -> receive(node.id(), own)));
@@ -122,6 +122,7 @@ public final class Housekeeper {
             case GossipMessage.Changes(byte[] changes) -> adopt(peer, changes);
             case GossipMessage.Announcement(Member details) -> announceFor(details);
             case GossipMessage.Silences(Map<Integer, Long> millis) -> suspicions.record(peer, millis, node.nowMillis());
+            case GossipMessage.RollCall() -> gossip.onRollCall(peer);
             case GossipMessage.Loads(Map<Integer, Long> rates) -> balancer.record(rates, node.nowMillis());
         }
     }

@@ -82,6 +82,18 @@ class HousekeeperTest {
     }
 
     @Test
+    void ofTwoDrainsThatWereCheckedAgainstTheSameMembersOnlyTheFirstBegins() {
+        FakeCluster cluster = new FakeCluster(5, 0, 1);
+        cluster.run(2_000);
+        long roster = cluster.newestMap().header().rosterVersion();
+
+        assertThat(cluster.call(SystemTypes.CLUSTER, "drain", 3, roster)).isEqualTo(true);
+        assertThat(cluster.call(SystemTypes.CLUSTER, "drain", 4, roster))
+                .asString()
+                .startsWith("ABORTED");
+    }
+
+    @Test
     void aNodeOfThreeIsKeptUntilThereIsRoomToReplaceIt() {
         FakeCluster cluster = new FakeCluster(3, 0, 1);
         cluster.run(1_000);
@@ -107,6 +119,19 @@ class HousekeeperTest {
 
         cluster.runUntilHealthy();
         assertThat(parent.state.end()).isEqualTo(undone.id());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {14, 20, 40})
+    void aMinorityThatIsCutOffWithTheDirectoryGivesUpNobody(int size) {
+        FakeCluster cluster = new FakeCluster(size, 0, 1);
+        cluster.run(2_000);
+        cluster.directory().voters.forEach(voter -> cluster.nodes.get(voter).side = 1);
+        IntStream.range(0, size / 4).forEach(node -> cluster.nodes.get(node).side = 1);
+
+        cluster.run(400_000);
+
+        assertThat(cluster.newestMap().activeMembers()).hasSize(size);
     }
 
     @Test

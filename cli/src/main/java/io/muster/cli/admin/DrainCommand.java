@@ -5,11 +5,13 @@ import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Polling;
 import io.muster.cli.common.Survey;
 import io.muster.cli.common.SurveyOptions;
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
 import io.muster.placement.directory.Joining;
 import io.muster.placement.directory.SystemTypes;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
+import io.muster.protocol.Status;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -25,6 +27,9 @@ import picocli.CommandLine.Parameters;
         })
 public final class DrainCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(500);
+
+    /** Each try that fails has lost to another change, as when many nodes are drained side by side. */
+    private static final int MOST_TRIES = 1000;
 
     @Parameters(paramLabel = "NODE", description = "The node's address or id, as `status` shows them. It may be down.")
     private String node = "";
@@ -45,15 +50,11 @@ public final class DrainCommand implements Runnable {
         ClusterView view = options.survey().take();
         Member member = view.member(node);
         if (cancel) {
-            tellDirectory("cancel-drain", member);
+            tellDirectory("cancel-drain", member.id());
             System.out.println(member.address() + " stays in the cluster.");
             return;
         }
-        String danger = view.whyUnsafeToDrain(member.id());
-        if (danger != null) {
-            throw CommandFailure.refused("it is not safe to drain " + member.address() + ": " + danger);
-        }
-        long begun = tellDirectory("drain", member).version();
+        long begun = begin(member, view).version();
         Survey survey = options.surveyFrom(view);
         ClusterMap end = Polling.find(
                         wait,
@@ -69,10 +70,28 @@ public final class DrainCommand implements Runnable {
         System.out.println(member.address() + " was drained and removed.");
     }
 
+    /** The check counts on the other members' staying, so the directory refuses if they have changed since the survey. */
+    private ClusterMap begin(Member member, ClusterView first) {
+        ClusterView view = first;
+        for (int triesLeft = MOST_TRIES; ; view = options.surveyFrom(view).take()) {
+            String danger = view.whyUnsafeToDrain(view.member(String.valueOf(member.id())));
+            if (danger != null) {
+                throw CommandFailure.refused("it is not safe to drain " + member.address() + ": " + danger);
+            }
+            try {
+                return tellDirectory("drain", member.id(), view.map().header().rosterVersion());
+            } catch (DidNotHappenException e) {
+                if (e.status() != Status.ABORTED || --triesLeft == 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
     /** Returns a map that is no older than the change. */
-    private ClusterMap tellDirectory(String method, Member member) {
+    private ClusterMap tellDirectory(String method, Object... arguments) {
         try (Muster muster = options.client().build()) {
-            muster.call(SystemTypes.CLUSTER, Joining.NAME, method, member.id());
+            muster.call(SystemTypes.CLUSTER, Joining.NAME, method, arguments);
             return ClusterMap.decode(
                     (byte[]) Objects.requireNonNull(muster.read(SystemTypes.CLUSTER, Joining.NAME, "map")));
         }

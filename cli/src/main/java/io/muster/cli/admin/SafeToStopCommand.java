@@ -22,7 +22,7 @@ public final class SafeToStopCommand implements Runnable {
     public void run() {
         ClusterView view = options.survey().take();
         Member member = view.member(node);
-        String danger = view.health().whyUnsafeToStop(member.id());
+        String danger = view.whyUnsafeToStop(member.id());
         if (danger != null) {
             throw CommandFailure.refused("it is not safe to stop " + member.address() + ": " + danger);
         }

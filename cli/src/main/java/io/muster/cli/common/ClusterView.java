@@ -5,6 +5,7 @@ import io.muster.placement.map.ClusterHealth;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import io.muster.placement.map.ReplicaReport;
+import io.muster.placement.plan.DrainForecast;
 import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
@@ -44,12 +45,21 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
     }
 
     /** Why the node's replicas cannot be moved away now, or null if they can. */
-    public @Nullable String whyUnsafeToDrain(int node) {
+    public @Nullable String whyUnsafeToDrain(Member member) {
         ClusterHealth health = health();
         Map<Integer, Long> limits = new TreeMap<>();
         statuses.forEach((id, status) -> limits.put(id, status.pressure().stateLimitBytes()));
-        String danger = health.whyUnsafeToDrain(node);
-        return danger != null ? danger : health.whyNoRoomWithout(node, limits);
+        String danger = health.whyUnsafeToDrain(member.id());
+        return danger != null ? danger : DrainForecast.whyNoRoom(map, member, health::bytesOf, limits);
+    }
+
+    /** Why stopping the node now would stall a group, or null if it is safe. */
+    public @Nullable String whyUnsafeToStop(int node) {
+        ClusterHealth health = health();
+        Map<Integer, List<Integer>> unreached = new TreeMap<>();
+        statuses.forEach((id, status) -> unreached.put(id, status.unreachedPartners()));
+        String danger = health.whyUnsafeToStop(node);
+        return danger != null ? danger : health.whyCutOffWithout(node, unreached);
     }
 
     /** The member with this id or address. */

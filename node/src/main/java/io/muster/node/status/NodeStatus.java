@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param logBytesWritten since the node started
  * @param digestMismatches how often one of its replicas has differed from a peer's: always 0, unless there is a bug
  * @param outvotedCopies the files in its folder that hold replicas which their peers outvoted
+ * @param unreachedPartners the nodes that share a group with it, and have not answered it for some seconds
  * @param codeOutage why it cannot run deployed code, or empty
  */
 public record NodeStatus(
@@ -33,6 +34,7 @@ public record NodeStatus(
         long digestsCompared,
         long digestMismatches,
         List<String> outvotedCopies,
+        List<Integer> unreachedPartners,
         String codeOutage) {
 
     /** Whether it is short of memory or disk, and so refuses growth. */
@@ -82,6 +84,7 @@ public record NodeStatus(
         out.varint(logBytes).varint(logBytesWritten).varint(digestsCompared).varint(digestMismatches);
         out.varint(outvotedCopies.size());
         outvotedCopies.forEach(out::text);
+        Membership.writeNodes(out, unreachedPartners);
         return out.text(codeOutage).toArray();
     }
 
@@ -105,6 +108,7 @@ public record NodeStatus(
                 in.varint(),
                 in.varint(),
                 Stream.generate(in::text).limit(in.count()).toList(),
+                Membership.readNodes(in),
                 in.text());
     }
 

@@ -234,6 +234,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a drain could not say which members its check of memory had counted on. */
+    public boolean checksRosterOfDrains() {
+        return isSince(4);
+    }
+
     /** Before, a deploy that another had overtaken was dropped without a word. */
     public boolean refusesOvertakenDeploys() {
         return isSince(4);

@@ -83,8 +83,9 @@ public final class Directory implements LiveObject {
                 case SEED -> seed(ClusterMap.decode(in.bytes("MAP")), call);
                 case LEGACY_RENEW -> renew(ClusterMap.decode(in.bytes("MAP")), in.integer("VERSION"), call);
                 case "join" -> join(readMember(in), call);
-                case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(named(in)))));
-                case "cancel-drain" -> call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in)))));
+                case "drain" -> call.complete(Values.result(edit(edit -> edit.drain(toDrain(in, call)))));
+                case "cancel-drain" ->
+                    call.complete(Values.result(edit(edit -> edit.cancelDrain(named(in.object("NODE"), in)))));
                 case ANNOUNCE -> editForNode(edit -> edit.announce(readMember(in)), call);
                 case REPORT -> editForNode(edit -> report(in, edit), call);
                 case DECIDE ->
@@ -182,8 +183,18 @@ public final class Directory implements LiveObject {
         return map.version() > before.version();
     }
 
-    private Member named(Arguments in) {
+    /** {@code NODE [ROSTER]}: the caller has checked the drain against the members of that roster version. */
+    private Member toDrain(Arguments in, Invocation call) {
         Object name = in.object("NODE");
+        if (call.rules().checksRosterOfDrains()
+                && in.hasMore()
+                && in.integer("ROSTER") != seeded().header().rosterVersion()) {
+            throw new Refusal(Status.ABORTED, "the cluster's members have changed since the drain was checked");
+        }
+        return named(name, in);
+    }
+
+    private Member named(@Nullable Object name, Arguments in) {
         in.end();
         Member member = name instanceof Long id && id <= Member.MAX_ID && id >= 0
                 ? seeded().member(id.intValue())

@@ -75,6 +75,20 @@ public final class Gossip {
         return !neighbours.isEmpty() && now - lastPulseHeardMillis > settings.suspectMillis();
     }
 
+    /** Whether the peer has just been heard. If not, it is asked to speak. */
+    public boolean isInReach(int peer) {
+        long heardAt = node.lastHeardMillis(peer);
+        if (peer == node.id() || (heardAt >= 0 && node.nowMillis() - heardAt < settings.suspectMillis())) {
+            return true;
+        }
+        node.send(peer, new GossipMessage.RollCall().encode());
+        return false;
+    }
+
+    public void onRollCall(int peer) {
+        node.send(peer, new GossipMessage.Pulse(map.version()).encode());
+    }
+
     public void onPulse(int peer, long version) {
         long now = node.nowMillis();
         lastPulseHeardMillis = now;

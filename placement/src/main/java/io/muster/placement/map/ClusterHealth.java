@@ -136,6 +136,27 @@ public final class ClusterHealth {
         return null;
     }
 
+    /**
+     * Why the voters that the node would leave could not elect a primary, or null if they could.
+     *
+     * @param unreached by node, the partners that do not answer it
+     */
+    public @Nullable String whyCutOffWithout(int node, Map<Integer, List<Integer>> unreached) {
+        for (int group : replicasByGroup.keySet()) {
+            List<Integer> voters = votersOf(group);
+            for (int voter : voters.contains(node) ? voters : List.<Integer>of()) {
+                List<Integer> cutOff = unreached.getOrDefault(voter, List.of()).stream()
+                        .filter(other -> voter != node && other != node && voters.contains(other))
+                        .toList();
+                if (!cutOff.isEmpty()) {
+                    return "it shares " + nameOf(group) + " with " + diagnosis.addresses(List.of(voter))
+                            + ", which cannot reach " + diagnosis.addresses(cutOff);
+                }
+            }
+        }
+        return null;
+    }
+
     /** Why the operator's word for the node's disk cannot be taken, or null if it can. */
     public @Nullable String whyNotTrustDisk(int node) {
         List<ReplicaReport> replicas = answers.get(node);
@@ -176,39 +197,15 @@ public final class ClusterHealth {
                 .orElse(null);
     }
 
-    /**
-     * Why the other active nodes could not hold the data, or null if they could. Placement gives each an equal share,
-     * whatever its heap.
-     *
-     * @param limitBytes how much data a node may hold, by its id, for those that have said
-     */
-    public @Nullable String whyNoRoomWithout(int node, Map<Integer, Long> limitBytes) {
-        List<Integer> staying = map.activeMembers().stream()
-                .map(Member::id)
-                .filter(id -> id != node)
-                .toList();
-        if (staying.isEmpty()
-                || map.groups().stream().noneMatch(group -> group.nodes().contains(node))) {
-            return null;
-        }
-        long oneCopy = replicasByGroup.values().stream()
-                .mapToLong(replicas -> replicas.values().stream()
+    /** The size of one copy of a group of the map, with any that have just been split off it. */
+    public long bytesOf(int group) {
+        return replicasByGroup.entrySet().stream()
+                .filter(replicas -> map.groupOwning(replicas.getKey()).id() == group)
+                .mapToLong(replicas -> replicas.getValue().values().stream()
                         .mapToLong(ReplicaReport::bytes)
                         .max()
                         .orElse(0))
                 .sum();
-        long share = oneCopy * ClusterMap.REPLICAS / staying.size();
-        return limitBytes.entrySet().stream()
-                .filter(limit -> staying.contains(limit.getKey()) && limit.getValue() < share)
-                .min(Map.Entry.comparingByValue())
-                .map(least ->
-                        "the %d nodes that stay would hold about %d MiB each, and %s has room for %d MiB. Add nodes or delete data first"
-                                .formatted(
-                                        staying.size(),
-                                        Math.ceilDiv(share, 1 << 20),
-                                        diagnosis.addresses(List.of(least.getKey())),
-                                        least.getValue() >> 20))
-                .orElse(null);
     }
 
     private @Nullable String troubleOf(GroupPlacement group) {

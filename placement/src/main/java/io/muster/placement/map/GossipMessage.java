@@ -23,6 +23,9 @@ public sealed interface GossipMessage {
     /** To the directory's replicas: the calls a second of each group that the sender is primary of. */
     record Loads(Map<Integer, Long> rateByGroup) implements GossipMessage {}
 
+    /** Asks for a pulse, from a node that may not be a neighbour. */
+    record RollCall() implements GossipMessage {}
+
     default byte[] encode() {
         ByteWriter out = new ByteWriter();
         switch (this) {
@@ -31,6 +34,7 @@ public sealed interface GossipMessage {
             case Announcement(Member details) -> details.write(out.u8(3));
             case Silences(Map<Integer, Long> millis) -> writeTable(out.u8(4), millis);
             case Loads(Map<Integer, Long> rates) -> writeTable(out.u8(5), rates);
+            case RollCall() -> out.u8(6);
         }
         return out.toArray();
     }
@@ -44,6 +48,7 @@ public sealed interface GossipMessage {
             case 3 -> new Announcement(Member.read(in));
             case 4 -> new Silences(readTable(in));
             case 5 -> new Loads(readTable(in));
+            case 6 -> new RollCall();
             default -> throw new MalformedException("unknown housekeeping message " + kind);
         };
     }

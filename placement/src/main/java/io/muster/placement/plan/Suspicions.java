@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** What the directory's replicas have been told of silent nodes, and which of those to give up. */
 public final class Suspicions {
@@ -21,9 +22,12 @@ public final class Suspicions {
 
     private final HousekeepingSettings settings;
     private final Map<Integer, RecoveryResponse> byWatcher = new TreeMap<>();
+    private final IntPredicate isInReach;
     private long patientUntil;
 
-    public Suspicions(HousekeepingSettings settings) {
+    /** {@code isInReach} may say no until the node has had time to answer. */
+    public Suspicions(HousekeepingSettings settings, IntPredicate isInReach) {
+        this.isInReach = isInReach;
         this.settings = settings;
     }
 
@@ -77,18 +81,28 @@ public final class Suspicions {
             // The last nodes to come back from a mass restart get a whole grace period of their own.
             patientUntil = now + settings.graceMillis();
         }
-        int survivors = active - silent.size();
-        if (survivors < ClusterMap.REPLICAS || 2 * survivors <= active) {
+        if (!areEnough(active - silent.size(), active)) {
             return List.of();
         }
         long grace = now < patientUntil ? settings.massGraceMillis() : settings.graceMillis();
         // Nodes that fell silent together go together: giving one up changes who watches the others.
         boolean due =
                 silent.stream().anyMatch(node -> suspects.getOrDefault(node, 0L) >= grace + settings.pulseMillis());
-        return due
+        return due && areEnough(countInReach(map, silent), active)
                 ? silent.stream()
                         .filter(node -> suspects.getOrDefault(node, 0L) >= grace - settings.pulseMillis())
                         .toList()
                 : List.of();
+    }
+
+    /** A node whose watchers are all cut off from here is accused by nobody, so the survivors must be heard. */
+    private long countInReach(ClusterMap map, List<Integer> silent) {
+        return map.activeMembers().stream()
+                .filter(member -> !silent.contains(member.id()) && isInReach.test(member.id()))
+                .count();
+    }
+
+    private static boolean areEnough(long survivors, int active) {
+        return survivors >= ClusterMap.REPLICAS && 2 * survivors > active;
     }
 }

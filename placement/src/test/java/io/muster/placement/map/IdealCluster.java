@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 public final class IdealCluster {
     private final HousekeepingSettings settings = HousekeepingSettings.defaults();
     private final Planner planner =
-            new Planner(settings, new Suspicions(settings), new Balancer(settings), _ -> List.of());
+            new Planner(settings, new Suspicions(settings, _ -> true), new Balancer(settings), _ -> List.of());
     private long now;
     public ClusterMap map;
     public int mostMovesAtOneNode;

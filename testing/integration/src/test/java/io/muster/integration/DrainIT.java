@@ -18,7 +18,7 @@ class DrainIT extends LocalClusterFixture {
         try (Muster muster = cluster.client().connect()) {
             // 110 MiB: more than one node's 104 MiB, of which four nodes hold three quarters each.
             IntStream.range(0, 1150).forEach(i -> muster.value("v" + i).set(new byte[100_000]));
-            shell.run("drain 3").fails(1, "3 nodes that stay", "room for 104 MiB");
+            shell.run("drain 3").fails(1, "would hold about", "room for 104 MiB");
             assertThat(cluster.view().map().members()).allMatch(member -> member.state() == Member.State.ACTIVE);
 
             IntStream.range(0, 1000).forEach(i -> muster.value("v" + i).delete());

@@ -13,14 +13,40 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationStoriesTest extends Story {
+    @Test
+    void aPrimaryIsNotSafeToStopWhileItsFollowersCannotReachEachOther() {
+        world.runFor(20 * SECOND);
+        assertThat(whyCutOffWithout(a)).isNull();
+
+        SimulatedNetwork.Cut link = network.drop(SimulatedNetwork.oneWay(b, c));
+        world.runFor(6 * SECOND);
+        assertThat(whyCutOffWithout(a)).contains(b.address(), "cannot reach", c.address());
+        assertThat(whyCutOffWithout(b)).isNull();
+
+        link.heal();
+        within(5 * SECOND, () -> whyCutOffWithout(a) == null);
+    }
+
+    private String whyCutOffWithout(Machine leaving) {
+        return cluster.health()
+                .whyCutOffWithout(
+                        leaving.id(),
+                        cluster.members().stream()
+                                .collect(Collectors.toMap(
+                                        Machine::id,
+                                        machine -> machine.running().status().unreachedPartners())));
+    }
+
     @Test
     void aPrimaryThatCannotHearHandsOverAsItGivesUp() {
         add(1);
