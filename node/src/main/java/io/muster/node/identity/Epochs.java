@@ -39,6 +39,8 @@ public final class Epochs implements Peers.Header {
     private static final Logger LOG = LoggerFactory.getLogger(Epochs.class);
 
     private static final long PARTNER_QUERY_MILLIS = 500;
+    private static final long ANSWER_LIFE_MILLIS = 2000;
+    private static final long UNREACHED_MILLIS = 5000;
 
     private final int self;
     private final NodeClock clock;
@@ -82,7 +84,8 @@ public final class Epochs implements Peers.Header {
         contacts = new Contacts(own, clock, peers);
         heldTickets = new HeldTickets(store, contents, contacts, replicas);
         ownTicket = new LocalTicket(self.id(), store, own, contacts, replicas);
-        verifier = new PeerVerifier(store, contents, clock, peers, contacts, replicas, heldTickets, upgrades, map);
+        verifier = new PeerVerifier(
+                self.id(), store, contents, clock, peers, contacts, replicas, heldTickets, upgrades, map);
         rejoin = new Rejoin(self.id(), clock, random, contacts, verifier, replicas, map);
         boolean hasRunBefore =
                 !own.history().past().isEmpty() || !upgrades.upgrade().own().isEmpty();
@@ -166,13 +169,18 @@ public final class Epochs implements Peers.Header {
         switch (Handshake.read(in)) {
             case Query query -> answer(peer, origin, query);
             case Claim claim
-            when claim.query().asker() == nonce -> verifier.judge(peer, origin.address, claim, own.history());
+            when claim.query().asker() == nonce -> {
+                verifier.judge(peer, origin.address, claim, own.history());
+                if (peer.nonce() == origin.senderNonce && origin.receiverNonce == nonce) {
+                    peer.upheldUsAt = Math.max(peer.upheldUsAt, claim.query().clusterTime());
+                }
+            }
             case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin);
             case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
             case RejoinRequest request -> rejoin.onRequest(peer, origin, request);
             case RejoinVote vote
             when vote.claimant() == nonce -> {
-                if (!verdicts.refusers().isEmpty() && rejoin.onVote(peer, vote)) {
+                if (verdicts.mustStartOver() && rejoin.onVote(peer, vote)) {
                     startOver();
                 }
             }
@@ -193,7 +201,10 @@ public final class Epochs implements Peers.Header {
     @Override
     public ByteWriter writeWatermarks(ByteWriter out, Collection<Integer> nodes) {
         out.varint(nodes.size());
-        nodes.forEach(node -> Watermark.writeAll(out.varint(node), verifier.watermarksOf(contacts.of(node))));
+        for (int node : nodes) {
+            Watermark.writeAll(out.varint(node), verifier.watermarksOf(contacts.of(node)));
+            out.varint(verifier.seenAt(node));
+        }
         return out;
     }
 
@@ -201,8 +212,9 @@ public final class Epochs implements Peers.Header {
         for (int left = in.count(); left > 0; left--) {
             int node = in.natural();
             List<Watermark> told = Watermark.readAll(in);
+            long seenAt = in.varint();
             if (node != self && admits(origin)) {
-                told.forEach(watermark -> verifier.learn(contacts.of(node), watermark));
+                told.forEach(watermark -> verifier.learn(contacts.of(node), watermark, seenAt));
             }
         }
     }
@@ -266,6 +278,14 @@ public final class Epochs implements Peers.Header {
         return node != self && contacts.of(node).accepted ? peers.addressOf(node) : null;
     }
 
+    /** The nodes that share a group with this one, and could not now be asked for a vote. */
+    public List<Integer> unreachedPartners() {
+        return contacts.allBut(self, replicas.partners()).stream()
+                .filter(peer -> !peer.accepted || clock.now() - peer.aliveAt >= UNREACHED_MILLIS)
+                .map(peer -> peer.id)
+                .toList();
+    }
+
     /** Why this process must stop, or null. */
     public @Nullable String fencedBecause() {
         return verdicts.mustStopBecause() != null ? verdicts.mustStopBecause() : upgrades.mustStopBecause();
@@ -282,6 +302,7 @@ public final class Epochs implements Peers.Header {
                             replicas.areAllLost(),
                             rank(),
                             replicas.isAnyServing(),
+                            own.upheldAt(),
                             upgrades.upgrade(),
                             verifier.watermarksOf(asker)));
         }
@@ -321,16 +342,22 @@ public final class Epochs implements Peers.Header {
         }
     }
 
-    /** Followers seldom speak to each other, and must not have to meet first when their primary dies. */
+    /** Followers seldom speak to each other, and must not have to meet, or find their link broken, when their primary dies. */
     private void queryPartners() {
         nextPartnerQueryAt = clock.now() + PARTNER_QUERY_MILLIS;
-        for (int node : replicas.partners()) {
-            if (node != self && contacts.of(node).history == null) {
-                contacts.queryUnlessJustDone(contacts.of(node), peers.addressOf(node));
+        for (KnownPeer peer : contacts.allBut(self, replicas.partners())) {
+            if (peer.history == null || clock.now() - peer.aliveAt >= ANSWER_LIFE_MILLIS) {
+                contacts.queryUnlessJustDone(peer, contacts.addressOf(peer));
             }
         }
         if (isRecognised() && replicas.areAllTrusted()) {
             own.trim();
+        }
+        if (replicas.isDiskProven()) {
+            own.onUpheld(contacts.allBut(self, replicas.partners()).stream()
+                    .mapToLong(peer -> peer.upheldUsAt)
+                    .min()
+                    .orElse(0));
         }
     }
 }

@@ -9,14 +9,15 @@ import java.util.stream.Stream;
 
 /** How one node finds out which process and which folder speak for another. Any message may be lost, late or repeated. */
 sealed interface Handshake {
-    /** Asks for a {@link Claim}. The time is by the asker's clock. */
-    record Query(long asker, long askedAt) implements Handshake {}
+    /** Asks for a {@link Claim}. The first time is by the asker's clock, and the second is its cluster time. */
+    record Query(long asker, long askedAt, long clusterTime) implements Handshake {}
 
     /**
      * What the sender says of its own disk.
      *
      * @param holdsNothing whether each of the sender's replicas, if it has any, is known to have lost data
      * @param isServing whether any of its groups has a primary
+     * @param upheldAt see {@link LocalEpoch#upheldAt}
      * @param ofAsker the watermarks that it has of the node that asked
      */
     record Claim(
@@ -25,6 +26,7 @@ sealed interface Handshake {
             boolean holdsNothing,
             Rank rank,
             boolean isServing,
+            long upheldAt,
             Upgrade upgrade,
             List<Watermark> ofAsker)
             implements Handshake {}
@@ -61,12 +63,10 @@ sealed interface Handshake {
 
     default void write(ByteWriter out) {
         switch (this) {
-            case Query query -> out.u8(0).i64(query.asker).varint(query.askedAt);
+            case Query query -> writeQuery(query, out.u8(0));
             case Claim claim -> {
-                claim.history
-                        .write(out.u8(1).i64(claim.query.asker).varint(claim.query.askedAt))
-                        .bool(claim.holdsNothing);
-                claim.rank.write(out).bool(claim.isServing);
+                claim.history.write(writeQuery(claim.query, out.u8(1))).bool(claim.holdsNothing);
+                claim.rank.write(out).bool(claim.isServing).varint(claim.upheldAt);
                 Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
             }
             case Refusal refusal -> out.u8(2).i64(refusal.claimant);
@@ -91,17 +91,26 @@ sealed interface Handshake {
         }
     }
 
+    private static ByteWriter writeQuery(Query query, ByteWriter out) {
+        return out.i64(query.asker).varint(query.askedAt).varint(query.clusterTime);
+    }
+
+    private static Query readQuery(ByteReader in) {
+        return new Query(in.i64(), in.varint(), in.varint());
+    }
+
     static Handshake read(ByteReader in) {
         int kind = in.u8();
         return switch (kind) {
-            case 0 -> new Query(in.i64(), in.varint());
+            case 0 -> readQuery(in);
             case 1 ->
                 new Claim(
-                        new Query(in.i64(), in.varint()),
+                        readQuery(in),
                         DiskHistory.read(in),
                         in.bool(),
                         Rank.read(in),
                         in.bool(),
+                        in.varint(),
                         Upgrade.read(in),
                         Watermark.readAll(in));
             case 2 -> new Refusal(in.i64());

@@ -13,6 +13,8 @@ final class LocalEpoch {
     private static final int HISTORY_KEY = -100;
     private static final int WRITES_KEY = -101;
     private static final int FIRST_EPOCH_KEY = -105;
+    private static final int UPHELD_KEY = -109;
+    private static final long UPHELD_SAVE_MILLIS = 1000;
     private static final int PAST_EPOCHS_KEPT = 8;
 
     private final Store store;
@@ -20,6 +22,8 @@ final class LocalEpoch {
     private final LongArrayFIFOQueue unsyncedCounts = new LongArrayFIFOQueue();
     private DiskHistory history;
     private long firstEpoch;
+    private long upheldAt;
+    private long savedUpheldAt;
     private long begunAtTicket;
     private long countedWrites;
     private long durableWrites;
@@ -37,6 +41,8 @@ final class LocalEpoch {
         }
         byte[] first = contents.records().get(FIRST_EPOCH_KEY);
         firstEpoch = first == null ? 0 : new ByteReader(first).varint();
+        byte[] upheld = contents.records().get(UPHELD_KEY);
+        upheldAt = savedUpheldAt = upheld == null ? 0 : new ByteReader(upheld).varint();
         begin();
     }
 
@@ -65,6 +71,18 @@ final class LocalEpoch {
         return firstEpoch;
     }
 
+    /**
+     * A cluster time after which the folder was trusted, and accepted by all the nodes that shared its groups. Whatever other
+     * folders of the node had done until then, no group had lost by it.
+     */
+    long upheldAt() {
+        return upheldAt;
+    }
+
+    void onUpheld(long clusterTime) {
+        upheldAt = Math.max(upheldAt, clusterTime);
+    }
+
     boolean isDurable() {
         return store.synced() >= begunAtTicket;
     }
@@ -78,6 +96,10 @@ final class LocalEpoch {
 
     /** Comes before a flush, so that the count shares a sync with the writes that it counts. */
     void countWrites() {
+        if (upheldAt - savedUpheldAt >= UPHELD_SAVE_MILLIS && store.written() != countedWrites) {
+            savedUpheldAt = upheldAt;
+            store.saveRecord(UPHELD_KEY, new ByteWriter().varint(upheldAt).toArray());
+        }
         if (store.written() != countedWrites) {
             countedWrites = store.written() + 1;
             store.saveRecord(

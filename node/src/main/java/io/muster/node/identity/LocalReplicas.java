@@ -26,6 +26,8 @@ public interface LocalReplicas {
 
     boolean hasVoter(int node);
 
+    boolean areVotersTogether(int one, int other);
+
     /** What the replicas of these groups say to that node's starting over. One that has no state says nothing. */
     List<GroupVote> votesOnRefilling(int node, List<Integer> groups);
 

@@ -22,6 +22,10 @@ final class PeerVerifier {
     /** How long the process that spoke for a node may fail to answer before another can take its place. */
     private static final long VACANCY_MILLIS = 1000;
 
+    /** Far more than nodes' cluster times differ by. */
+    private static final long CLOCK_SLACK_MILLIS = 1000;
+
+    private final int self;
     private final Store store;
     private final NodeClock clock;
     private final Peers peers;
@@ -34,6 +38,7 @@ final class PeerVerifier {
     private boolean awaitsDisk;
 
     PeerVerifier(
+            int self,
             Store store,
             Store.Contents contents,
             NodeClock clock,
@@ -43,6 +48,7 @@ final class PeerVerifier {
             HeldTickets tickets,
             UpgradeGuard upgrades,
             Supplier<ClusterMap> map) {
+        this.self = self;
         this.map = map;
         this.store = store;
         this.clock = clock;
@@ -60,6 +66,7 @@ final class PeerVerifier {
         if (peer.nonce() == history.current().nonce()) {
             peer.rank = askedAt >= peer.aliveAt ? claim.rank() : peer.rank;
             peer.aliveAt = Math.max(peer.aliveAt, askedAt);
+            peer.upheldAt = Math.max(peer.upheldAt, claim.upheldAt());
             return;
         }
         List<Watermark> known = watermarksOf(peer);
@@ -84,6 +91,7 @@ final class PeerVerifier {
             upgrades.onAccepting(claim);
             accept(peer, address, history, askedAt);
             peer.rank = claim.rank();
+            peer.upheldAt = claim.upheldAt();
         }
     }
 
@@ -107,7 +115,19 @@ final class PeerVerifier {
         return !isEmptiedVoter
                 && !map.get().hasRemoved(peer.id)
                 && claim.history().current().number() >= firstEpochOf(peer)
-                && known.stream().allMatch(claim.history()::covers);
+                && (known.stream().allMatch(claim.history()::covers)
+                        || (isOvertaken(seenAt(peer.id), claim.upheldAt())
+                                && !replicas.areVotersTogether(self, peer.id)));
+    }
+
+    /** A bystander may have met a stray copy, or a later self that never counted. Its groups have since gone on without that. */
+    private static boolean isOvertaken(long seenAt, long upheldAt) {
+        return upheldAt - seenAt > CLOCK_SLACK_MILLIS;
+    }
+
+    /** The cluster time at which the node's watermarks were last known to move. */
+    long seenAt(int node) {
+        return watermarks.seenAt(node);
     }
 
     private long firstEpochOf(KnownPeer peer) {
@@ -116,10 +136,10 @@ final class PeerVerifier {
     }
 
     /** A third node has seen the peer get this far. */
-    void learn(KnownPeer peer, Watermark watermark) {
-        if (peer.history == null || !peer.history.covers(watermark)) {
+    void learn(KnownPeer peer, Watermark watermark, long seenAt) {
+        if (peer.history == null || !(peer.history.covers(watermark) || isOvertaken(seenAt, peer.upheldAt))) {
             dismiss(peer);
-            watermarks.add(peer.id, watermark);
+            watermarks.add(peer.id, watermark, seenAt);
         }
     }
 
@@ -184,7 +204,7 @@ final class PeerVerifier {
         peer.history = history;
         peer.writesTold = 0;
         peer.aliveAt = askedAt;
-        peer.acceptingWrite = watermarks.replace(peer.id, history.current());
+        peer.acceptingWrite = watermarks.replace(peer.id, history.current(), clock.clusterTime());
         if (peer.challenge != null && peer.challenge.address.equals(address)) {
             peer.challenge = null;
         }
@@ -204,7 +224,7 @@ final class PeerVerifier {
 
     private void noteProgress(KnownPeer peer) {
         if (peer.history != null && peer.writes > 0) {
-            watermarks.add(peer.id, new Watermark(peer.history.current(), peer.writes));
+            watermarks.add(peer.id, new Watermark(peer.history.current(), peer.writes), clock.clusterTime());
             peer.writes = 0;
         }
     }

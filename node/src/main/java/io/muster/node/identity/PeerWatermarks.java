@@ -15,10 +15,12 @@ import java.util.function.IntPredicate;
  */
 final class PeerWatermarks {
     private static final int KEY = -102;
+    private static final int TIMES_KEY = -108;
     private static final long PROGRESS_SAVE_MILLIS = 1000;
 
     private final Store store;
     private final Map<Integer, List<Watermark>> byNode;
+    private final Map<Integer, Long> seenAt = new TreeMap<>();
     private long savedTicket;
     private long nextProgressSaveAt;
     private boolean hasUnsavedProgress;
@@ -26,6 +28,9 @@ final class PeerWatermarks {
     PeerWatermarks(Store store, Store.Contents contents) {
         this.store = store;
         byNode = savedIn(contents.records());
+        for (var in = new ByteReader(contents.records().getOrDefault(TIMES_KEY, new byte[0])); in.hasMore(); ) {
+            seenAt.put(in.natural(), in.varint());
+        }
     }
 
     static Map<Integer, List<Watermark>> savedIn(Map<Integer, byte[]> records) {
@@ -40,8 +45,13 @@ final class PeerWatermarks {
         return byNode.getOrDefault(node, List.of());
     }
 
+    long seenAt(int node) {
+        return seenAt.getOrDefault(node, 0L);
+    }
+
     /** The node's present epoch answers for all earlier ones. Returns the store's ticket for that being durable. */
-    long replace(int node, Epoch epoch) {
+    long replace(int node, Epoch epoch, long clusterTime) {
+        seenAt.merge(node, clusterTime, Math::max);
         List<Watermark> same =
                 of(node).stream().filter(known -> known.epoch().equals(epoch)).toList();
         if (same.isEmpty() || same.size() < of(node).size()) {
@@ -52,12 +62,13 @@ final class PeerWatermarks {
     }
 
     /** A new epoch is written at once, ahead of whatever relies on it. Progress within one can wait. */
-    void add(int node, Watermark watermark) {
+    void add(int node, Watermark watermark, long clusterTime) {
         List<Watermark> all = new ArrayList<>(of(node));
         if (all.stream().noneMatch(known -> known.reaches(watermark))) {
             boolean isProgress = all.removeIf(watermark::reaches);
             all.add(watermark);
             byNode.put(node, all);
+            seenAt.merge(node, clusterTime, Math::max);
             hasUnsavedProgress = true;
             if (!isProgress) {
                 save();
@@ -67,7 +78,7 @@ final class PeerWatermarks {
 
     /** Saving is progress too, so idle nodes would keep each other writing if they saved for a peer's sake alone. */
     void saveProgressIfDue(long now, IntPredicate isGoneForGood) {
-        boolean hasWrittenSince = store.written() > savedTicket + 1; // One write counts the others.
+        boolean hasWrittenSince = store.written() > savedTicket + 2; // Each flush adds up to two records of the epoch.
         if (hasUnsavedProgress && hasWrittenSince && now >= nextProgressSaveAt) {
             nextProgressSaveAt = now + PROGRESS_SAVE_MILLIS;
             byNode.keySet().removeIf(isGoneForGood::test);
@@ -79,6 +90,9 @@ final class PeerWatermarks {
         ByteWriter out = new ByteWriter();
         byNode.forEach((node, watermarks) -> Watermark.writeAll(out.varint(node), watermarks));
         store.saveRecord(KEY, out.toArray());
+        ByteWriter times = new ByteWriter();
+        byNode.keySet().forEach(node -> times.varint(node).varint(seenAt(node)));
+        store.saveRecord(TIMES_KEY, times.toArray());
         savedTicket = store.written();
         hasUnsavedProgress = false;
     }

@@ -116,6 +116,7 @@ final class Verdicts {
         for (KnownPeer peer : contacts.all()) {
             peer.refusalBy = Epoch.NO_NONCE;
             peer.hasAcceptedUs = false;
+            peer.upheldUsAt = 0;
         }
         recognised = false;
         publish();
@@ -123,6 +124,11 @@ final class Verdicts {
 
     List<KnownPeer> refusers() {
         return refusers;
+    }
+
+    /** A node that shares none of its groups comes to accept a folder that has proved itself in them. */
+    boolean mustStartOver() {
+        return !refusers.isEmpty() && !replicas.isDiskProven();
     }
 
     int supporters() {

@@ -156,6 +156,12 @@ public final class ReplicaTrust implements LocalReplicas {
     }
 
     @Override
+    public boolean areVotersTogether(int one, int other) {
+        return replicas()
+                .anyMatch(replica -> replica.log().membership().voters().containsAll(List.of(one, other)));
+    }
+
+    @Override
     public List<GroupVote> votesOnRefilling(int node, List<Integer> ids) {
         return ids.stream()
                 .map(groups::find)

@@ -9,6 +9,7 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
+import io.muster.simulation.fault.OldFolders;
 import io.muster.simulation.fault.Recreation;
 import io.muster.simulation.fault.StatusAdvice;
 import io.muster.simulation.kernel.Dice;
@@ -116,13 +117,14 @@ public final class SeededRun {
                     "a recovery from two lost disks, or sound advice to salvage",
                     () -> !nemesis.areTwoDisksHarmed() || advice.isToSalvage());
         }
-        if (nemesis.areTwoDisksHarmed() || !finishWork(advice)) {
+        if (nemesis.areTwoDisksHarmed()) {
             world.count("cluster", "salvaged after two lost disks");
             cluster.history().check();
             cluster.compareReplicas();
             advice.salvage();
             return;
         }
+        finishWork();
         await(
                 "one process for each node",
                 () -> cluster.members().stream().map(Machine::id).distinct().count()
@@ -137,25 +139,18 @@ public final class SeededRun {
                 giveLargerHeaps();
             }
             new Recreation(cluster).play();
+        } else if (!shortOfMemory && dice.chance(0.2)) {
+            nemesis.dismissOperator();
+            new OldFolders(cluster, dice.split()).play();
         }
     }
 
-    /** Returns false if a second harmed disk has come to light meanwhile, and only a salvage is left. */
-    private boolean finishWork(StatusAdvice advice) {
-        if (!awaitUnlessLost("the operator's calls", cluster.operator()::isIdle, advice)) {
-            return false;
-        }
+    private void finishWork() {
+        await("the operator's calls", cluster.operator()::isIdle);
         workloads.forEach(Workload::finish);
-        if (!awaitUnlessLost("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished), advice)) {
-            return false;
-        }
+        await("the clients' calls", () -> workloads.stream().allMatch(Workload::isFinished));
         cluster.history().check();
-        return awaitUnlessLost("a healthy cluster", () -> cluster.health().isHealthy(), advice);
-    }
-
-    private boolean awaitUnlessLost(String what, BooleanSupplier goal, StatusAdvice advice) {
-        await(what, () -> goal.getAsBoolean() || advice.isToSalvage());
-        return goal.getAsBoolean();
+        await("a healthy cluster", () -> cluster.health().isHealthy());
     }
 
     /** Whether all that is left to do is for a replica to fetch the group's state, which takes room. */

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,7 @@ final class DiskLosses {
     private final boolean foundedWithThree;
     private List<Integer> harmed = List.of();
     private boolean reserved;
+    private boolean watching = true;
     private @Nullable Runnable nextInLine;
 
     DiskLosses(Cluster cluster, Dice dice) {
@@ -86,6 +86,10 @@ final class DiskLosses {
         reserved = false;
     }
 
+    void stopWatching() {
+        watching = false;
+    }
+
     List<Integer> harmed() {
         return harmed;
     }
@@ -100,10 +104,10 @@ final class DiskLosses {
         if (copies != null) {
             firstEpochAtRollBack.put(machine.id(), firstEpochOf(machine.id()));
             MemoryDisk.Copy copy = dice.chance(0.5) ? copies.getLast() : dice.pick(copies);
-            if (dice.chance(0.5)) {
-                machine.drive().disk().restore(copy);
-            } else {
-                machine.drive().disk().restoreSnapshot(copy);
+            switch (dice.nextInt(4)) {
+                case 0 -> machine.drive().disk().restore(copy);
+                case 1 -> machine.drive().disk().restoreInPlace(copy, dice.chance(0.5));
+                default -> machine.drive().disk().restoreSnapshot(copy);
             }
         }
     }
@@ -135,29 +139,25 @@ final class DiskLosses {
 
     private void watchForStartOvers() {
         cluster.world().after(SECOND, () -> {
-            noticeStartOver();
-            vouchForSoleVoters();
-            watchForStartOvers();
+            if (watching) {
+                noticeStartOver();
+                vouchForSoleVoters();
+                watchForStartOvers();
+            }
         });
     }
 
-    /**
-     * A peer that accepted a stray copy may meet the true folder long after, and that is then refilled in its turn. If
-     * another disk is harmed by then, they are two: the stray may have acknowledged calls together with that one. So
-     * too for an old copy that its partners have accepted, when only some other node had met its later self.
-     */
+    /** A peer that has met a stray copy, or a rolled-back folder's later self, may refuse the folder long after. */
     private void noticeStartOver() {
         for (Machine machine : cluster.members()) {
-            if (!harmed.contains(machine.id())
+            if (harmed.isEmpty()
                     && (cluster.machinesOf(machine.id()).size() > 1 || isUnrefilledSinceRollBack(machine.id()))
                     && machine.replicas().stream()
                             .anyMatch(replica ->
                                     replica.lost() && replica.voters().contains(machine.id()))) {
                 cluster.world().count(machine, "folder refused long after it had been let in");
-                if (harmed.isEmpty()) {
-                    watchRecovery();
-                }
-                harmed = Stream.concat(harmed.stream(), Stream.of(machine.id())).toList();
+                harmed = List.of(machine.id());
+                watchRecovery();
             }
         }
     }
@@ -174,6 +174,9 @@ final class DiskLosses {
 
     private void watchRecovery() {
         cluster.world().after(100 * MILLISECOND, () -> {
+            if (!watching) {
+                return;
+            }
             harmed.forEach(this::requireOneProcess);
             if (harmed.stream().allMatch(this::hasRecovered)) {
                 cluster.world()

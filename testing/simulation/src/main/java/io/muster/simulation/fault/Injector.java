@@ -118,6 +118,10 @@ final class Injector {
         return diskLosses.harmed();
     }
 
+    void dismissOperator() {
+        diskLosses.stopWatching();
+    }
+
     void undoAll() {
         diskLosses.onceNoneIsHarmed(null);
         while (!undos.isEmpty()) {

@@ -66,6 +66,11 @@ public final class Nemesis {
         injector.undoAll();
     }
 
+    /** From now on nobody keeps track of harmed disks, or vouches for sound ones. */
+    public void dismissOperator() {
+        injector.dismissOperator();
+    }
+
     /** If so, the cluster may rightly refuse calls for good. */
     public boolean areTwoDisksHarmed() {
         return harmedNodes().size() > 1;

@@ -8,28 +8,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
+import io.muster.storage.memory.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A fourth node, which shares no group with the others, has accepted a folder that was left behind. */
 class BystanderStoriesTest extends Story {
+    private final Machine bystander = cluster.machineOf(3);
+    private Cut strangers;
+
     @Override
     Setup setup() {
         return new Setup(4).groups(1, 3);
     }
 
     @Test
-    void theTrueFolderKeepsServingBesideADeadNodeAndStartsOverOnlyOnceThatIsBack() {
-        Machine bystander = cluster.machineOf(3);
-        b.abandon();
-        Machine moved = cluster.copyToNewMachine(b);
-        Cut strangers = network.drop(between(bystander, moved));
-        moved.start();
-        untilHealthy();
-        Cut alone = network.drop(around(b, bystander));
-        b.comeOutOfRetirement();
-        world.runFor(4 * SECOND);
-        b.abandon();
-        alone.heal();
+    void theTrueFolderKeepsServingBesideADeadNodeAndIsAcceptedOnceThatIsBack() {
+        Machine moved = letTheBystanderMeetOnlyTheOldFolder();
 
         c.crash();
         strangers.heal();
@@ -37,8 +33,81 @@ class BystanderStoriesTest extends Story {
         assertReturns(send(ADD), 1);
 
         c.start();
-        assertThat(world.runUntil(() -> replicaOn(moved).lost(), 10 * SECOND)).isTrue();
+        assertThat(world.runUntil(() -> replicaOn(moved).lost(), 10 * SECOND)).isFalse();
+        a.crash();
+        assertReturns(clientOnlyOf(bystander).call(GET), 1);
+    }
+
+    /** Seed 50061496. */
+    @Test
+    void aLateRefusalForAStraysSakeDoesNotMakeOneOldDiskTwo() {
+        Machine moved = letTheBystanderMeetOnlyTheOldFolder();
+
+        rebootBesideAnOldDiskAndMeetTheBystander(moved);
+    }
+
+    /** Seed 61058693. */
+    @Test
+    void norDoesOneForTheSakeOfALaterSelfThatOnlyTheBystanderMet() {
+        b.cutPower();
+        MemoryDisk.Copy earlier = b.drive().disk().copy();
+        Cut alone = network.drop(around(b, bystander));
+        b.start();
+        world.runFor(3 * SECOND);
+        b.cutPower();
+        b.drive().disk().restore(earlier);
+        alone.heal();
+        strangers = network.drop(between(bystander, b));
+        b.start();
         untilHealthy();
-        assertReturns(send(GET), 1);
+
+        rebootBesideAnOldDiskAndMeetTheBystander(b);
+    }
+
+    @Test
+    void aBystanderStillRefusesAFolderWhosePartnersHaveNotAcceptedItSince() {
+        world.runFor(10 * SECOND);
+        List<Machine> group = List.of(a, b, c);
+        List<MemoryDisk.Copy> snapshots =
+                group.stream().map(machine -> machine.drive().disk().copy()).toList();
+        group.forEach(this::restart);
+        assertReturns(clientOnlyOf(bystander).call(ADD), 1);
+
+        group.forEach(Machine::cutPower);
+        group.forEach(machine -> machine.drive().disk().restoreSnapshot(snapshots.get(machine.id())));
+        group.forEach(Machine::start);
+
+        assertNoAnswerFor(20 * SECOND, clientOnlyOf(a).call(GET));
+    }
+
+    private Machine letTheBystanderMeetOnlyTheOldFolder() {
+        b.abandon();
+        Machine moved = cluster.copyToNewMachine(b);
+        strangers = network.drop(between(bystander, moved));
+        moved.start();
+        untilHealthy();
+        Cut alone = network.drop(around(b, bystander));
+        b.comeOutOfRetirement();
+        world.runFor(4 * SECOND);
+        b.abandon();
+        alone.heal();
+        return moved;
+    }
+
+    /** One disk is old and one node has rebooted, which a truthful operator can mend. */
+    private void rebootBesideAnOldDiskAndMeetTheBystander(Machine sound) {
+        MemoryDisk.Copy old = c.drive().disk().copy();
+        world.runFor(10 * SECOND);
+        add(3);
+        c.cutPower();
+        c.drive().disk().restore(old);
+        sound.cutPower();
+        strangers.heal();
+        Stream.of(sound, c).forEach(Machine::start);
+        world.runFor(5 * SECOND);
+
+        assertThat(cluster.operator().trustDisk(sound)).isTrue();
+        untilHealthy();
+        assertReturns(clientOnlyOf(bystander).call(GET), 3);
     }
 }
