@@ -16,12 +16,14 @@ does the second, without the call. The only escape is `trust-disk` after every p
 
 It is the one thing that differs between the runs. Its home node sends it, ahead of replies, its own watermark and those of the two
 peers that it last heard progress from. The client hands the latest bytes to each new home unread. Before that node passes on a result, it
-compares them with the histories that it has accepted. If two fall short, it ends the connection, and the client fails every call.
+compares them with the histories that it has accepted. If two fall short, it ends the connection. Once both count in their groups,
+it says why, and the client fails every call.
 
 | Weighed | Verdict |
 |---|---|
 | Refuse if one node falls short | A single old disk that was properly refilled would then end sound clients. |
 | Let the node adopt the client's watermarks, and refuse its peers | It would protect new clients too, but any worker could stop the cluster with a made-up watermark. |
+| End the client as soon as two fall short | Built first, and about one seed in 300 failed. Two emptied nodes accept each other, and relay calls to a sound majority that refuses them both. |
 | Judge when the client connects | The old folders may not have started yet, or may be strays beside a sound cluster. A result shows that they serve. |
 | Compare terms and indexes | A group that has gone back uses them again. |
 | Ask again for the last confirmed call, as a withdrawal | Exact for one group, and needs no new frame. But it adds a logged call to every failover, and misses readers. |

@@ -9,9 +9,9 @@ import io.muster.node.route.Router;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ClusterMap;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What relays may read of their node from any thread, and what they must ask of its own. */
@@ -84,8 +84,8 @@ record RelayGateway(
     }
 
     @Override
-    public BooleanSupplier wentBackFrom(ByteReader seen) {
-        return progress.wentBackFrom(seen);
+    public Supplier<Status> compareWith(ByteReader seen) {
+        return progress.compareWith(seen);
     }
 
     @Override

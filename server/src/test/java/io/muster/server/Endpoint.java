@@ -14,6 +14,7 @@ import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import io.muster.server.client.ClientMemory;
 import io.muster.server.client.RelayHost;
@@ -30,7 +31,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A node's port, threads and links, with queues in place of the node. */
 final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
@@ -211,8 +212,8 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
-    public BooleanSupplier wentBackFrom(ByteReader seen) {
-        return () -> false;
+    public Supplier<Status> compareWith(ByteReader seen) {
+        return () -> Status.OK;
     }
 
     @Override

@@ -2,12 +2,13 @@ package io.muster.node.identity;
 
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Makes witnesses of clients. Nodes that all boot from snapshots of their disks cannot tell that from a power cut, but a
@@ -19,12 +20,14 @@ public final class DiskProgress {
 
     private final int self;
     private final IntSupplier clusterSize;
-    private final Map<Integer, DiskHistory> histories = new ConcurrentHashMap<>();
+    private final Map<Integer, Folder> folders = new ConcurrentHashMap<>();
 
     /** This node first, and then the peers that were last heard to make progress, the latest at the end. */
     private final List<Reached> told = new ArrayList<>();
 
     private volatile byte[] latest = {};
+
+    private record Folder(DiskHistory history, boolean counts) {}
 
     private record Reached(int node, Watermark watermark) {}
 
@@ -39,33 +42,42 @@ public final class DiskProgress {
     }
 
     /**
-     * Takes what some node last told a client. The result says whether the folders that are now accepted fall short of it,
-     * and is for one thread. One such folder is only a node to refill, so it takes two, unless the cluster has no more.
+     * Takes what some node last told a client. The result, which is for one thread, says whether the folders that are now
+     * accepted fall short of that. One such folder is only a node to refill, so it takes two, unless the cluster has no more.
+     * It is CONFLICT once they count in their groups, and NOT_SENT until then, since other nodes may be refusing them.
      */
-    public BooleanSupplier wentBackFrom(ByteReader seen) {
+    public Supplier<Status> compareWith(ByteReader seen) {
         List<Reached> open = new ArrayList<>();
         while (seen.hasMore() && open.size() <= PEERS_TOLD) {
             open.add(new Reached(seen.natural(), Watermark.read(seen)));
         }
-        return () -> !open.isEmpty() && countShortOf(open) >= Math.min(2, clusterSize.getAsInt());
+        return () -> open.isEmpty() ? Status.OK : judge(open);
     }
 
     /** Drops those that have been made good, so that a connection soon has nothing left to check. */
-    private int countShortOf(List<Reached> open) {
-        int count = 0;
+    private Status judge(List<Reached> open) {
+        int old = 0;
+        int counting = 0;
         for (int i = open.size() - 1; i >= 0; i--) {
-            DiskHistory history = histories.get(open.get(i).node);
-            if (history != null && history.covers(open.get(i).watermark)) {
+            Folder folder = folders.get(open.get(i).node);
+            if (folder != null && folder.history.covers(open.get(i).watermark)) {
                 open.remove(i);
-            } else if (history != null) {
-                count++;
+            } else if (folder != null) {
+                old++;
+                counting += folder.counts ? 1 : 0;
             }
         }
-        return count;
+        int tooMany = old == 0 ? 1 : Math.min(2, clusterSize.getAsInt());
+        return counting >= tooMany ? Status.CONFLICT : old >= tooMany ? Status.NOT_SENT : Status.OK;
+    }
+
+    /** Whether the accepted folder is trusted in its groups. */
+    void onStanding(int node, boolean counts) {
+        folders.computeIfPresent(node, (_, folder) -> new Folder(folder.history, counts));
     }
 
     void onAccepted(int node, DiskHistory history) {
-        histories.put(node, history);
+        folders.put(node, new Folder(history, false));
     }
 
     void onDurable(int node, Epoch epoch, long writes) {

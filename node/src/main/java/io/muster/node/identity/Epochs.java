@@ -171,6 +171,7 @@ public final class Epochs implements Peers.Header {
             case Claim claim
             when claim.query().asker() == nonce -> {
                 verifier.judge(peer, origin.address, claim, own.history());
+                progress.onStanding(peer.id, peer.isEstablished());
                 if (peer.nonce() == origin.senderNonce && origin.receiverNonce == nonce) {
                     peer.upheldUsAt = Math.max(peer.upheldUsAt, claim.query().clusterTime());
                 }
@@ -353,6 +354,7 @@ public final class Epochs implements Peers.Header {
         if (isRecognised() && replicas.areAllTrusted()) {
             own.trim();
         }
+        progress.onStanding(self, replicas.isDiskProven());
         if (replicas.isDiskProven()) {
             own.onUpheld(contacts.allBut(self, replicas.partners()).stream()
                     .mapToLong(peer -> peer.upheldUsAt)

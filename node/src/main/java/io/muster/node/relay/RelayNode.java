@@ -4,8 +4,9 @@ import io.muster.node.wire.CallSection;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Frames;
+import io.muster.protocol.Status;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** The node, as its relays see it. Any thread may call these methods. */
 public interface RelayNode {
@@ -50,8 +51,8 @@ public interface RelayNode {
     /** The body of a {@link Frames#SEEN}, in the same array until it changes. */
     byte[] diskProgress();
 
-    /** Takes the body of a client's {@link Frames#SEEN}. The result says whether the cluster has lost what that client saw. */
-    BooleanSupplier wentBackFrom(ByteReader seen);
+    /** Takes the body of a client's {@link Frames#SEEN}. The result is OK while the client may be answered, CONFLICT if the cluster has lost what it saw, and NOT_SENT while this node cannot tell. */
+    Supplier<Status> compareWith(ByteReader seen);
 
     /** The body of a {@link Frames#ROUTES}. */
     byte[] routes();

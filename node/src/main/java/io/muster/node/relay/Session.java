@@ -8,9 +8,9 @@ import io.muster.protocol.MalformedException;
 import io.muster.protocol.Status;
 import io.muster.protocol.Versions;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One client connection: its handshake, its frames in and its replies out. Owned by its relay's thread. */
@@ -53,7 +53,7 @@ public final class Session {
     private byte @Nullable [] offered;
 
     /** Null unless the client keeps track of the disks' progress. */
-    private @Nullable BooleanSupplier wentBack;
+    private @Nullable Supplier<Status> againstSeen;
 
     private byte @Nullable [] progressTold;
     private long heardAt;
@@ -133,7 +133,7 @@ public final class Session {
             } else if (type == Frames.SHORTCUT) {
                 becomeShortcut();
             } else if (type == Frames.SEEN) {
-                wentBack = relay.home.wentBackFrom(in);
+                againstSeen = relay.home.compareWith(in);
             } else {
                 throw new MalformedException("a client cannot send a frame of type " + type);
             }
@@ -303,13 +303,15 @@ public final class Session {
         return gathered == null ? relay.writes.borrowBuffer() : gathered;
     }
 
-    /** A group's answer shows that the cluster serves, on the folders that this node has accepted. */
+    /** Any result may have come from the folders that this node has accepted. */
     private ByteWriter bufferForResults() {
-        if (wentBack == null || closed) {
+        if (againstSeen == null || closed) {
             return buffer();
         }
-        if (wentBack.getAsBoolean()) {
-            sendFrame(Frames.GOODBYE, out -> out.raw(Status.CONFLICT.result(WENT_BACK)));
+        Status verdict = againstSeen.get();
+        if (verdict != Status.OK) {
+            String why = verdict == Status.CONFLICT ? WENT_BACK : "it knows only older disks than this client has seen";
+            sendFrame(Frames.GOODBYE, out -> out.raw(verdict.result(why)));
             closed = true; // The relay forgets it once the connection has ended, as it is in the middle of its replies.
             connection.close();
         }

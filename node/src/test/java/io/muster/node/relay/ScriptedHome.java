@@ -7,10 +7,11 @@ import io.muster.node.wire.CallSection;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
+import io.muster.protocol.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** A node for one relay, whose clock the test moves and whose calls the test answers. */
 final class ScriptedHome implements RelayNode {
@@ -111,8 +112,8 @@ final class ScriptedHome implements RelayNode {
     }
 
     @Override
-    public BooleanSupplier wentBackFrom(ByteReader seen) {
-        return () -> false;
+    public Supplier<Status> compareWith(ByteReader seen) {
+        return () -> Status.OK;
     }
 
     @Override
