@@ -89,7 +89,7 @@ class AddressesTest {
 
     @Test
     void aClientThatCannotReachTheListedNodesLeavesAFrozenOneByWayOfItsBalancer() {
-        cluster.silent.addAll(NODES);
+        cluster.down.addAll(NODES);
         Connection first = waitBehindABalancer(balanced());
 
         first.dropped = true;
