@@ -6,7 +6,8 @@
 
 **Cause.** Only TCP's keepalive watches a Redis client, and it took 25 s.
 
-**Fix.** Once a take has waited for half a second, its socket's keepalive and user timeout are set to eight seconds, until the take ends.
+**Fix.** Once a take has waited for half a second, in its object or in line behind another wait,
+its socket's keepalive and user timeout are set to eight seconds, until the take ends.
 Shortening them for every connection would end idle ones at each short break in the network.
 
 **Cost.** A break of eight seconds closes the connection of a waiting take.

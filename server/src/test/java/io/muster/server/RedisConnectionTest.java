@@ -115,6 +115,17 @@ class RedisConnectionTest {
     }
 
     @Test
+    void theKernelLooksAsSoonForTheClientOfATakeBehindAWait() throws Exception {
+        send("MUSTER.CALL latch start await\r\n" + TAKE);
+        assertThat(next().call.method().toString()).isEqualTo("await");
+        while (secondsToFindSilence() > 8) {
+            Thread.sleep(20);
+        }
+        assertThat(channel.config().getOption(EpollChannelOption.TCP_USER_TIMEOUT))
+                .isBetween(1, 8000);
+    }
+
+    @Test
     void nothingRunsBehindAChangeWhoseOutcomeIsUnknown() throws Exception {
         send("INCR first\r\nINCR second\r\n");
         answer(next(), Status.EXPIRED.result("too old"));

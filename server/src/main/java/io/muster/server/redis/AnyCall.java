@@ -76,6 +76,7 @@ final class AnyCall {
         takes = waitsToTake || (type.equals("queue") && method.equals("poll") && client == null);
         waits = waitsToTake
                 || method.equals("await")
+                || type.matches("allreduce|tasks")
                 || BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins a socket to its {@link RedisSession}, and bounds the memory between them. Owned by a relay's thread. */
 final class RedisConnection extends ChannelInboundHandlerAdapter implements RedisCaller.Owner {
+    static final int UNCOUNTED_BYTES = 16 << 10;
+    static final String NO_MEMORY = "OOM this node's Redis connections hold too much; the outcome is unknown";
+
     private static final int READ_AHEAD_BYTES = 256 << 10;
 
     /** Generous, because clients such as redis-py write a whole pipeline before they read any of its replies. */
@@ -38,7 +41,6 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     /** Words up to this size do not wait behind larger ones. */
     private static final int ORDINARY_WORD_BYTES = 1 << 20;
 
-    private static final int UNCOUNTED_BYTES = 16 << 10;
     private static final int READ_BYTES = 16 << 10;
     private static final int FIRST_READS_BYTES = 2 * READ_BYTES;
     private static final int MOST_READS_AT_ONCE = 32;
@@ -80,9 +82,9 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         thread = relay.thread();
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
-        waitWatch = new WaitWatch(channel);
         conversation = new RedisSession(
                 port, new RedisCaller(relay, port.memory(), this), replies, decoder::trust, this::advance);
+        waitWatch = new WaitWatch(channel, conversation);
     }
 
     @Override
@@ -197,7 +199,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         if (conversation.hasQuit() || (inputEnded && conversation.isIdle())) {
             end();
         } else if (!reserve()) {
-            lastWords = new RedisError("OOM this node's Redis connections hold too much; the outcome is unknown");
+            lastWords = new RedisError(NO_MEMORY);
             end();
         } else {
             flushSoon();
@@ -329,13 +331,12 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         if (ending) {
             return;
         }
-        AnyCall underWay = conversation.callUnderWay();
         boolean inOthersWay = reservedBytes > 0 && port.waiting().get() > 0;
-        if (underWay != null && !conversation.isAuthenticated()) {
-            lastWords = new RedisError(RedisSession.TOKEN_WITHDRAWN);
+        String reason = waitWatch.check(channel.config().isAutoRead() && !inOthersWay);
+        if (reason != null) {
+            lastWords = new RedisError(reason);
             end();
-        } else if (!waitWatch.check(underWay, channel.config().isAutoRead() && !inOthersWay)) {
-            conversation.takeNoMore("the node has no room for all that was sent behind this call");
+            watch();
         }
         advance();
     }

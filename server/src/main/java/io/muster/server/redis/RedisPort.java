@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param memory bounds their commands and unsent replies together. One that finds no room is closed.
  * @param commands counts their commands alone, so that a slow reader holds up no sender. Without room, one waits in its socket.
+ * @param parked counts long calls that wait for other clients, in place of {@code commands}, so that those can get in
  * @param waiting how many connections have a long command that waits so
  * @param repliesPutOff how often a long reply has been left in its group for lack of memory
  * @param pipelining how many have enough commands in line for a wave of writes
@@ -24,6 +25,7 @@ public record RedisPort(
         Function<String, @Nullable Role> authenticate,
         Credits memory,
         Credits commands,
+        Credits parked,
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
         AtomicInteger pipelining) {
@@ -34,6 +36,7 @@ public record RedisPort(
                 clusterId,
                 authenticate,
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8)),
+                new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicLong(),

@@ -5,11 +5,15 @@ import io.muster.ext.redis.RedisError;
 import io.muster.ext.redis.RedisScript;
 import io.muster.ext.redis.Scalars;
 import io.muster.state.core.Slots;
+import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One command as a client sent it. */
 final class RedisRequest {
     static final int NO_SLOT = -1;
+
+    private static final Set<String> TAKING = Set.of("take", "poll", "acquire");
 
     final byte[][] words;
     final String keyword;
@@ -40,6 +44,12 @@ final class RedisRequest {
         slot = found;
         problem = refusal;
         step = command == null || refusal != null ? null : new RedisScript.Step(command, words);
+    }
+
+    /** Whether it looks like a call that takes an item or permits. */
+    boolean mayTake() {
+        return keyword.equals(AnyCall.KEYWORD)
+                && Arrays.stream(words).map(Scalars::keyword).anyMatch(TAKING::contains);
     }
 
     void needWords(int least, int most) {

@@ -39,6 +39,7 @@ final class RedisSession {
 
     private final String clusterId;
     private final Credits memory;
+    private final Credits parked;
     private final Runnable afterWithdrawal;
     private final RedisCaller caller;
     private final Lanes lanes;
@@ -57,6 +58,11 @@ final class RedisSession {
     private @Nullable String whyNoTakes;
     private long sideBySideBytes;
 
+    /** Of a {@code MUSTER.CALL} or a transaction that has left the queue and is under way. */
+    private long callBytes;
+
+    private long parkedBytes;
+
     RedisSession(
             RedisPort port,
             RedisCaller caller,
@@ -65,6 +71,7 @@ final class RedisSession {
             Runnable afterWithdrawal) {
         this.afterWithdrawal = afterWithdrawal;
         memory = port.memory();
+        parked = port.parked();
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
@@ -89,7 +96,7 @@ final class RedisSession {
             lastCall = null;
         }
         if (!isBusy()) {
-            endSideBySide();
+            releaseCalls();
         }
         writeWaves.noteQueued(hasQuit || mayBeWaiting() ? 0 : queue.size());
         RedisRequest next = queue.peek();
@@ -133,6 +140,27 @@ final class RedisSession {
         return lastCall != null && lastCall.isUnderWay() ? lastCall : null;
     }
 
+    /** Whether it has a take under way, or in line behind a wait. */
+    boolean mayTake() {
+        AnyCall call = callUnderWay();
+        return call != null
+                && (call.takes() || (call.mayWait() && queue.stream().anyMatch(RedisRequest::mayTake)));
+    }
+
+    /** Counts a long call that may be waiting among the parked. Returns false if they have no room for it. */
+    boolean tryPark() {
+        if (!mayBeWaiting() || callBytes < RedisConnection.UNCOUNTED_BYTES) {
+            return true;
+        }
+        boolean room = parked.tryTake(callBytes, Fill.ALL);
+        if (room) {
+            memory.take(callBytes);
+            parkedBytes = callBytes;
+            callBytes = 0;
+        }
+        return room;
+    }
+
     /** If the latest reply carries an item or a lease, what gives that back should it not be sent. */
     @Nullable
     Runnable handOverTaken() {
@@ -165,17 +193,17 @@ final class RedisSession {
     }
 
     long queuedBytes() {
-        return queuedBytes;
+        return queuedBytes + callBytes;
     }
 
     long heldBytes() {
-        return queuedBytes + (transaction == null ? 0 : transaction.weight());
+        return queuedBytes() + (transaction == null ? 0 : transaction.weight());
     }
 
     void close() {
         hasQuit = true;
         takeNoMore("the connection has closed");
-        endSideBySide();
+        releaseCalls();
         caller.close();
         lanes.close();
         waves.close();
@@ -217,6 +245,7 @@ final class RedisSession {
         } else if (request.keyword.equals(AnyCall.KEYWORD)) {
             connectionCommands.requireAuthentication();
             lastCall = new AnyCall(request, clusterId, caller, reply(), afterWithdrawal);
+            callBytes = request.weight;
             if (whyNoTakes != null && lastCall.takes()) {
                 lastCall.withdraw(whyNoTakes);
             } else {
@@ -268,6 +297,7 @@ final class RedisSession {
             reply().array(0);
             return;
         }
+        callBytes = ended.weight();
         caller.call(new RedisScript(reply().version(), true, steps), RedisScript.METHOD, (status, result) -> {
             if (status == Status.OK) {
                 reply().array(steps.size());
@@ -337,9 +367,10 @@ final class RedisSession {
         return room;
     }
 
-    private void endSideBySide() {
-        memory.giveBack(sideBySideBytes);
-        sideBySideBytes = 0;
+    private void releaseCalls() {
+        memory.giveBack(sideBySideBytes + parkedBytes);
+        parked.giveBack(parkedBytes);
+        sideBySideBytes = parkedBytes = callBytes = 0;
     }
 
     private int countOnDifferentSlots() {

@@ -2,36 +2,51 @@ package io.muster.server.redis;
 
 import io.muster.server.net.KeepAlive;
 import io.netty.channel.Channel;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Makes sure, at regular checks, that the node would notice if the client of a waiting take had gone. */
+/** Checks a connection's waiting call at intervals: that its client would be missed if it went, and that it keeps nobody out. */
 final class WaitWatch {
     private static final int PATIENCE_CHECKS = 6;
 
     private final Channel channel;
+    private final RedisSession conversation;
     private KeepAlive keepAlive = KeepAlive.USUAL;
-    private @Nullable AnyCall blindTo;
     private int blindChecks;
+    private int checksWithoutRoom;
+    private @Nullable AnyCall watched;
 
-    WaitWatch(Channel channel) {
+    WaitWatch(Channel channel, RedisSession conversation) {
         this.channel = channel;
+        this.conversation = conversation;
     }
 
     /**
-     * Returns false if the take should be withdrawn.
+     * Returns why the connection must end, or null if it need not.
      *
      * @param readsOn whether the node reads all that the client sends, behind which the end of its input would come
      */
-    boolean check(@Nullable AnyCall underWay, boolean readsOn) {
-        boolean takes = underWay != null && underWay.takes();
-        KeepAlive wanted = takes ? KeepAlive.KEEN : KeepAlive.USUAL;
+    @Nullable
+    String check(boolean readsOn) {
+        KeepAlive wanted = conversation.mayTake() ? KeepAlive.KEEN : KeepAlive.USUAL;
         if (wanted != keepAlive) {
             keepAlive = wanted;
             wanted.applyTo(channel);
         }
-        AnyCall blind = takes && !readsOn ? underWay : null;
-        blindChecks = blind != null && blind.equals(blindTo) ? blindChecks + 1 : 0;
-        blindTo = blind;
-        return blindChecks < PATIENCE_CHECKS;
+        AnyCall call = conversation.callUnderWay();
+        boolean same = Objects.equals(call, watched);
+        watched = call;
+        if (call == null) {
+            return null;
+        }
+        if (!conversation.isAuthenticated()) {
+            return RedisSession.TOKEN_WITHDRAWN;
+        }
+        blindChecks = same && call.takes() && !readsOn ? blindChecks + 1 : 0;
+        if (blindChecks >= PATIENCE_CHECKS) {
+            conversation.takeNoMore("the node has no room for all that was sent behind this call");
+        }
+        checksWithoutRoom = conversation.tryPark() || !same ? 0 : checksWithoutRoom + 1;
+        return checksWithoutRoom < PATIENCE_CHECKS ? null : RedisConnection.NO_MEMORY;
     }
 }

@@ -34,7 +34,6 @@ public record NumberListText(String head, int count, IntFunction<String> element
     }
 
     private static NumberListText sparse(int length, int count, IntFunction<String> pair) {
-        String empty = ValueText.format(new SparseLongs(length, new int[0], new long[0]));
-        return new NumberListText(empty + (count == 0 ? "" : ":"), count, pair);
+        return new NumberListText(ValueText.SPARSE_PREFIX + length + (count == 0 ? "" : ":"), count, pair);
     }
 }

@@ -111,10 +111,7 @@ public final class ValueText {
             case long[] longs -> commas(Arrays.stream(longs).boxed());
             case double[] doubles -> commas(Arrays.stream(doubles).boxed());
             case byte[] bytes -> BYTES_PREFIX + Base64.getEncoder().encodeToString(bytes);
-            case SparseLongs(int length, int[] indices, long[] values) ->
-                formatSparse(length, indices, Arrays.stream(values).boxed().toList());
-            case SparseDoubles(int length, int[] indices, double[] values) ->
-                formatSparse(length, indices, Arrays.stream(values).boxed().toList());
+            case SparseLongs _, SparseDoubles _ -> NumberListText.of(value).whole();
             case List<?> _, Map<?, ?> _ -> JsonText.line(toJson(value));
             default -> NdArray.isArray(value) ? ArrayText.format(NdArray.from(value)) : value.toString();
         };
@@ -185,11 +182,6 @@ public final class ValueText {
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("an argument is not valid JSON: " + e.getOriginalMessage(), e);
         }
-    }
-
-    private static String formatSparse(int length, int[] indices, List<?> values) {
-        Stream<String> pairs = IntStream.range(0, indices.length).mapToObj(i -> indices[i] + "=" + values.get(i));
-        return SPARSE_PREFIX + length + (indices.length == 0 ? "" : ":") + commas(pairs);
     }
 
     private static String commas(Stream<?> items) {

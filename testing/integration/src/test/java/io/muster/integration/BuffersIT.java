@@ -20,13 +20,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that together are far more than a small node could hold. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -78,29 +83,59 @@ class BuffersIT {
     }
 
     @Test
-    void redisClientsThatDoNotReadMakeWayForOneThatDoes() throws Exception {
-        start("");
+    void redisClientsThatDoNotReadMakeWayForOthers() throws Exception {
+        start("-XX:MaxDirectMemorySize=96m");
         muster.value("model").set(bytesOf(12_000_000));
-        for (int i = 0; i < 7; i++) {
-            assertThat(say("GET model").getInputStream().read()).isEqualTo('$');
+        for (int i = 0; i < 12; i++) {
+            Socket client = say("GET model");
+            client.setSoTimeout(25_000); // Less than a client that is in nobody's way is waited for.
+            assertThat(client.getInputStream().read()).isEqualTo('$');
         }
-        Socket reader = say("GET model");
-        reader.setSoTimeout(25_000);
-        assertThat(bulkLength(reader.getInputStream())).isEqualTo(12_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void longRedisCallsThatAreUnderWayAreCounted(boolean inTransaction) throws Exception {
+        start("");
+        String value = "$8000000\r\n" + "x".repeat(8_000_000) + "\r\n";
+        byte[] command = (inTransaction
+                        ? "MULTI\r\n*3\r\n$3\r\nSET\r\n$1\r\nk\r\n" + value + "EXEC\r\nQUIT\r\n"
+                        : "*5\r\n$11\r\nMUSTER.CALL\r\n$5\r\nvalue\r\n$1\r\nk\r\n$3\r\nset\r\n" + value + "QUIT\r\n")
+                .getBytes(UTF_8);
+        assertThat(sendAtOnce(60, _ -> command))
+                .containsOnly(inTransaction ? "+OK\r\n+QUEUED\r\n*1\r\n+OK\r\n+OK\r\n" : "$-1\r\n+OK\r\n");
+    }
+
+    /** Together they are more than commands may hold, so those that wait must let the others in. */
+    @Test
+    void longRedisContributionsThatWaitLeaveRoomForTheOtherParties() throws Exception {
+        start("");
+        int parties = 44;
+        String vector = "1000000000000000000,".repeat(50_000) + "1";
+        List<String> replies = sendAtOnce(parties, party -> {
+            List<String> words =
+                    List.of("MUSTER.CALL", "allreduce", "wide", "reduce", "" + parties, "" + party, "0", "max", vector);
+            return words.stream()
+                    .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
+                    .collect(Collectors.joining("", "*" + words.size() + "\r\n", "QUIT\r\n"))
+                    .getBytes(UTF_8);
+        });
+        assertThat(replies.stream().map(reply -> reply.lines().findFirst().orElse("")))
+                .containsOnly("*50001");
     }
 
     @Test
     void longRepliesToCommandsThatGoTogetherComeInOrder() throws Exception {
-        start("");
+        start("-Xmx512m");
         StringBuilder pipeline = new StringBuilder("MUSTER.ORDER KEY");
         for (int i = 0; i < 60; i++) {
-            muster.value("tree" + i).set(bytesOf(980_000 + i));
+            muster.value("tree" + i).set(bytesOf(2_000_000 + i));
             pipeline.append("\r\nGET tree").append(i);
         }
         InputStream replies = new BufferedInputStream(say(pipeline.toString()).getInputStream());
         assertThat(line(replies)).isEqualTo("+OK");
         for (int i = 0; i < 60; i++) {
-            assertThat(bulkLength(replies)).isEqualTo(980_000 + i);
+            assertThat(bulkLength(replies)).isEqualTo(2_000_000 + i);
         }
     }
 
@@ -150,6 +185,21 @@ class BuffersIT {
         cluster = LocalCluster.open(folder);
         muster = cluster.client().connect();
         redis = cluster.view().map().member(0).resp();
+    }
+
+    private List<String> sendAtOnce(int clients, IntFunction<byte[]> commands) throws Exception {
+        List<Callable<String>> talks = new ArrayList<>();
+        for (int i = 0; i < clients; i++) {
+            Socket socket = connect(redis);
+            byte[] sent = commands.apply(i);
+            talks.add(() -> {
+                socket.getOutputStream().write(sent);
+                return new String(socket.getInputStream().readAllBytes(), UTF_8);
+            });
+        }
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return threads.invokeAll(talks).stream().map(Future::resultNow).toList();
+        }
     }
 
     private static byte[] bytesOf(int length) {
