@@ -105,8 +105,8 @@ public final class Dispatcher {
                 }
             }
         } catch (Refusal refusal) {
+            space.clients.results.forgetUnheld();
             if (host.account.wasShort()) {
-                space.clients.results.forgetUnheld();
                 host.letGo();
                 return false;
             }

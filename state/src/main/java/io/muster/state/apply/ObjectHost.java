@@ -315,7 +315,6 @@ public final class ObjectHost implements Invocation {
     public byte[] reserveResult(byte[] candidate) {
         // A read has no namespace here, and its result is checked once it has ended.
         if (mayChange && rules().admitsEveryCall() && needsRoomFor(candidate, space().clients.results)) {
-            space().clients.results.forgetUnheld();
             account.reserveResult(candidate.length);
         }
         return candidate;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomTest {
     private static final int MIB = 1 << 20;
@@ -235,6 +236,34 @@ class RoomTest {
     private static Object checkpoint(Replica replica, String worker, long sequence, int bytes) {
         return replica.call(
                 named(worker, sequence).in(7).call("checkpoint", worker, "save", sequence, new byte[bytes]));
+    }
+
+    @Test
+    @ExpectedToFail("each result takes a whole region, and an unnamed client's freeing call is never refused")
+    void takersThatVanishLeaveAFullNodeWithinWhatItCanBear() {
+        int items = 40;
+        for (int i = 0; i < items; i++) {
+            group.send(generated(1, i + 1).floor(i).call("queue", "q", "put", i + "x".repeat(MIB / 2)));
+        }
+        long limit = group.state.view().bytes();
+
+        for (int taker = 0; taker < items; taker++) {
+            long free = limit - group.state.view().bytes();
+            allow(new Room(group.state.view().charges().total(), free, free + limit / 16, false));
+            group.send(generated(2 + taker, 1).call("queue", "q", "take"));
+        }
+        assertThat(group.state.view().bytes()).isLessThan(limit * 14 / 10);
+    }
+
+    @Test
+    @ExpectedToFail("a group cannot tell a call that will never fit from one that does not fit yet")
+    void aNamedPartyWhoseVectorNoReplicaCouldEverHoldFailsItsRound() {
+        SparseLongs longest = new SparseLongs(8 * MIB, new int[] {0}, new long[] {1});
+        allow(new Room(PLENTY, 82 * MIB, 82 * MIB, false)); // What an empty heap of 256 MiB offers.
+        long waiting = group.send(generated(1, 1).call("allreduce", "a", "total", 0));
+        group.send(named("w", 1).call("allreduce", "a", "reduce", 2, 0, 0, "sum", longest));
+
+        assertThat(group.answer(waiting)).isEqualTo(Status.ABORTED);
     }
 
     @Test
