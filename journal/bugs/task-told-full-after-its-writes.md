@@ -11,6 +11,10 @@ finishing were there.
 would leave `run` ending with `FULL` just after a task that counted. So a claim that follows a finish is the method `grant-next`, which a
 full node allows, as its lease replaces one that has ended. The worker is then refused when it has writes that do not fit.
 
+A `finish` that is sent again can also find the room taken by its own first copy. So before a node answers `FULL`, it asks the set whether
+the task is won. A first copy that a frozen node commits after that still counts, once, though its worker was told `FULL`.
+
 **Cost.** One more round trip before a waiting worker hears of an abort.
 
-**Tests.** `TaskStoriesTest.aFinishIsNotToldThatItsClaimWasRefused` and `StagingTest.aFullNodeGivesAWorkerItsNextTask`.
+**Tests.** `StagedRoomStoriesTest.aFinishThatIsSentAgainIsNotRefusedForTheRoomThatItsFirstCopyTook`,
+`TaskStoriesTest.aFinishIsNotToldThatItsClaimWasRefused` and `StagingTest.aFullNodeGivesAWorkerItsNextTask`.

@@ -79,13 +79,30 @@ final class AttemptBatch {
                     } else {
                         // Only this node knows of the batch, so nobody will ask for its commit.
                         new StagedBatch(port, batcher.set, id, staged.receipts(), () -> {}).discard();
-                        boolean again = failure[0] == Status.FULL.code() && batcher.mayFindRoom(members.size());
-                        if (again) {
-                            members.forEach(member -> batcher.expectAgain(member, false));
+                        if (failure[0] == Status.FULL.code()) {
+                            foundNoRoom(port, failure);
+                        } else {
+                            fail(port, failure);
                         }
-                        fail(port, again ? WorkerCall.SEND_AGAIN : failure);
                     }
                 });
+    }
+
+    /** The worker that is told so is alone in its batch. An earlier copy of its call may have won, and taken the room. */
+    private void foundNoRoom(BatcherPort port, byte[] refusal) {
+        if (batcher.mayFindRoom(members.size())) {
+            members.forEach(member -> batcher.expectAgain(member, false));
+            fail(port, WorkerCall.SEND_AGAIN);
+            return;
+        }
+        var question = batcher.set.operation("is-won", members.getFirst().task);
+        port.callOnce(batcher.set.namespace(), NO_WAIT_LIMIT, question, this::moveOn, result -> {
+            if (Arrays.equals(result, CommonResults.of(true))) {
+                end(port, members, Ending.BEATEN);
+            } else {
+                fail(port, SetAddress.isOk(result) ? refusal : result);
+            }
+        });
     }
 
     static long newId(BatcherPort port) {

@@ -30,7 +30,7 @@ public final class AttemptBatchers {
     private static final byte[] TYPE = TaskCalls.TYPE.getBytes(UTF_8);
     private static final Set<String> WORKERS_METHODS = Set.of("claim", "stage", "finish");
     private static final Set<String> NODES_METHODS =
-            Set.of("grant", "grant-next", "watch", "decide", "applied", "settle", "join", "commit");
+            Set.of("grant", "grant-next", "watch", "decide", "applied", "settle", "is-won", "join", "commit");
     private static final long UNUSED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** What is added up on any node, and on a large one. Larger operands' exact total could outgrow a call. */

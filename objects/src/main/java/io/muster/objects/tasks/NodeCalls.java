@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *       With SHARES, it waits for the {@link TiedBatches}.
  *   <li>{@code applied BATCH [ERROR]}: whether all are done.
  *   <li>{@code settle BATCH WORKER}: whether the batch's staged writes may yet be applied. If not, they never will.
+ *   <li>{@code is-won TASK}: whether an attempt at it has been committed. A full node answers too.
  * </ul>
  */
 record NodeCalls(SetState set) {
@@ -206,6 +207,13 @@ record NodeCalls(SetState set) {
             set.abort(error, call);
         }
         call.complete(CommonResults.of(set.isDone()));
+    }
+
+    boolean isWon(Arguments arguments) {
+        int task = (int) arguments.integer("TASK", 0, Integer.MAX_VALUE);
+        arguments.end();
+        set.requireLive(set.count);
+        return set.schedule == null ? set.isDone() : set.schedule.isWon(task);
     }
 
     boolean settle(Arguments arguments, LogRules rules) {

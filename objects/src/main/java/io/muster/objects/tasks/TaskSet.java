@@ -35,6 +35,7 @@ public final class TaskSet implements LiveObject {
                     entry("decide", UPDATES),
                     entry("applied", SHRINKS),
                     entry("settle", SHRINKS),
+                    entry("is-won", SHRINKS),
                     entry("renew", UPDATES),
                     entry("hold", UPDATES),
                     entry("release", UPDATES),
@@ -85,6 +86,7 @@ public final class TaskSet implements LiveObject {
             case "decide" -> new NodeCalls(set).decide(arguments, call);
             case "applied" -> new NodeCalls(set).applied(arguments, call);
             case "settle" -> call.complete(CommonResults.of(new NodeCalls(set).settle(arguments, call.rules())));
+            case "is-won" -> call.complete(CommonResults.of(new NodeCalls(set).isWon(arguments)));
             case "await", "watch" -> await(arguments, call);
             case "renew", "release", "fail" -> changeLease(arguments, call);
             case "hold" -> call.complete(CommonResults.of(hold(arguments, call)));

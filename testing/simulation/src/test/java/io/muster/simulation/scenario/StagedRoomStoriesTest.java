@@ -111,6 +111,21 @@ class StagedRoomStoriesTest extends TaskStory {
     }
 
     @Test
+    void aFinishThatIsSentAgainIsNotRefusedForTheRoomThatItsFirstCopyTook() {
+        limit(b, 6 << 20);
+        SimulatedClient worker = clientOnlyOf(c);
+        claim(worker, 2, 0);
+        List<byte[]> writes = List.of(Operations.encode("value", ON_B, "set", new byte[1_800_000]));
+        assertAllSucceed(List.of(raw(worker, "finish", 2, 0, 0, writes)));
+        valueOf(worker.muster().value(SUM).setAsync(new byte[1_000_000]));
+        world.runFor(SECOND);
+
+        assertReturns(raw(worker, "finish", 2, 0, 0, writes), true);
+        claim(worker, 2, 0);
+        assertThat(resultOf(raw(worker, "finish", 2, 0, 1, writes)).status()).isEqualTo(Status.FULL);
+    }
+
+    @Test
     void attemptsThatFitOneByOneButNotAllAtOnceAreNotRefused() {
         limit(b, 6 << 20);
         assertAllSucceed(runFleet(24, task -> task.value(ON_B).set(new byte[600_000])));
