@@ -13,7 +13,7 @@ that no run had made that call or any later one. A group noticed otherwise only 
 **Fix.** The client first asks every group how many changes it has recorded under the floor, and goes on only if those are all its own. It
 then goes round again, and each group holds up any further change under that floor. If the save does not come, the node of a call that is
 held up lifts the fence, first in the checkpoint's group, which then refuses that save. A record has a mark, so that reads are not
-counted.
+counted. A node that refuses a named call for its size first asks for its record, by its fingerprint alone.
 
 **What else was considered.** Recording the refusal as final in the call's own group does not stop a twin that skips a read, or catch a
 rerun that adds a change. Comparing the highest numbers fails for the same rerun, and counting does not. Keeping every object's count in
@@ -23,4 +23,4 @@ Generated programs showed that a run which died before its save then wedged any 
 **Cost.** Two calls to every group, one after another, and a client's entry in each. The checkpoint is refused where it would be unsafe,
 and also for a rerun that skipped a change. If a run dies between its fence and its save, the next waits up to three seconds.
 
-**Tests.** `RerunsTest`, `FencesTest`, `FenceStoriesTest`, and the traces of checkpoints after `NO_ROOM`.
+**Tests.** `RerunsTest`, `FencesTest`, `FenceStoriesTest`, `AdmissionTest`, and the traces of checkpoints after `NO_ROOM`.

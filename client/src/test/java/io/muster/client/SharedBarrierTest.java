@@ -77,6 +77,23 @@ class SharedBarrierTest {
                 .hasMessageContaining("name the parties");
     }
 
+    @Test
+    void aPartyThatArrivedAgainBeforeAnotherHeardOfTheLastRoundMayRepeatItsArrival() {
+        step.awaitAsync();
+        Received first = cluster.next();
+        step.awaitAsync();
+        Received second = cluster.next();
+        first.answer(0);
+        var early = step.awaitAsync();
+        Received third = cluster.next();
+        second.answer(0);
+        early.cancel(false);
+
+        var repeat = step.awaitAsync();
+        third.answer(1);
+        assertThat(repeat).isCompletedWithValue(1L);
+    }
+
     private ExecutorService newThread() {
         cluster.mayBlock = true;
         threads.add(Executors.newSingleThreadExecutor());

@@ -27,14 +27,14 @@ final class AbandonedWaits {
         if (isWorthKeeping(call)) {
             byOperation.computeIfAbsent(call.payload, key -> new ArrayList<>(1)).add(call);
         } else {
-            parties.left(call, false);
+            parties.left(call, null);
         }
     }
 
     void answered(Call call) {
         if (!isWorthKeeping(call)) {
             remove(call);
-            parties.left(call, false);
+            parties.left(call, null);
         }
     }
 
@@ -103,7 +103,7 @@ final class AbandonedWaits {
         for (Call wait : call.outdates) {
             if (wait.result != null && wait.requestId < call.requestId) {
                 remove(wait);
-                parties.left(wait, false);
+                parties.left(wait, null);
             }
         }
         if (!unanswered.isEmpty()) {

@@ -25,7 +25,10 @@ final class Parties {
         final String name;
         final Set<Thread> parties = Collections.newSetFromMap(new WeakHashMap<>(1));
         int arrivals;
-        long releases;
+
+        /** The round from which a caller was last released. */
+        @Nullable
+        Object lastRound;
 
         /** The thread that has arrived alone. */
         @Nullable
@@ -38,7 +41,10 @@ final class Parties {
 
     static final class Arrival {
         private final Barrier barrier;
-        private final long releasesBefore;
+
+        /** Its own round is a later one. */
+        private final @Nullable Object roundBefore;
+
         private Thread thread;
 
         /** Whether its thread was blocked in it until its deadline. Any other may be repeated from anywhere. */
@@ -47,7 +53,7 @@ final class Parties {
         private Arrival(Barrier barrier, Thread thread) {
             this.barrier = barrier;
             this.thread = thread;
-            releasesBefore = barrier.releases;
+            roundBefore = barrier.lastRound;
         }
     }
 
@@ -74,12 +80,12 @@ final class Parties {
         addParty(barrier, thread);
     }
 
-    /** The call is no longer an arrival, if it was one. */
-    void left(Call call, boolean callerIsReleased) {
+    /** The call is no longer an arrival, if it was one. The round is null unless its caller has been released. */
+    void left(Call call, @Nullable Object round) {
         Arrival arrival = call.arrival;
         if (arrival != null) {
             call.arrival = null;
-            arrival.barrier.releases += callerIsReleased ? 1 : 0;
+            arrival.barrier.lastRound = round == null ? arrival.barrier.lastRound : round;
             if (--arrival.barrier.arrivals == 0) {
                 barriers.remove(arrival.barrier.name);
             }
@@ -102,7 +108,7 @@ final class Parties {
             anyones = anyones == null && !isAnothers ? call : anyones;
         }
         Arrival arrival = anyones == null ? null : anyones.arrival;
-        if (arrival != null && arrival.barrier.releases != arrival.releasesBefore) {
+        if (arrival != null && !Objects.equals(arrival.barrier.lastRound, arrival.roundBefore)) {
             throw new IllegalStateException(
                     "several parties of barrier '" + arrival.barrier.name + "' share this client, "
                             + "and it cannot tell whether this wait repeats one that was given up: name the parties, or give "

@@ -112,7 +112,7 @@ final class RequestTracker {
         if (resumable && call.mayHaveHappened()) {
             abandoned.add(call);
         } else if (!call.withdrawing) { // A withdrawal outlives its caller's deadline, since closing needs its answer.
-            abandoned.parties.left(call, false);
+            abandoned.parties.left(call, null);
             end(call, null);
         }
         return true;
@@ -308,7 +308,7 @@ final class RequestTracker {
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
             request.detachFrom(call);
             finish(request, result.value(), failure);
-            abandoned.parties.left(call, failure == null);
+            abandoned.parties.left(call, result.value());
             if (failure == null) {
                 abandoned.succeeded(call);
             } else {

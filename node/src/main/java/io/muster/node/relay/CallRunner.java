@@ -124,6 +124,8 @@ final class CallRunner {
             claim(call);
         } else if (refusal == null) {
             passOn(call, session);
+        } else if (Status.of(refusal[0]) == Status.NO_ROOM && !view.hasAttempt()) {
+            askForRecord(call, refusal);
         } else if (Status.of(refusal[0]) != Status.FULL || !holdsRefusal(call, refusal)) {
             if (!home.isServing() && call.slot >= 0) {
                 relay.sessions.tellToMoveOn(session);
@@ -161,6 +163,8 @@ final class CallRunner {
         budget.count(status);
         if (!(found instanceof ClientCall call)) {
             combiner.onReply((PendingTotal) found, status);
+        } else if (status == Status.WITHDRAWN && call.refusal != null) {
+            onResult(call, Status.NO_ROOM, call.refusal, 0, call.refusal.length);
         } else if (status == Status.FENCED) {
             onFenced(call, Long.parseLong(new String(bytes, offset + 1, length - 1, StandardCharsets.UTF_8)));
         } else if (status.outcome() == Status.Outcome.SEND_AGAIN) {
@@ -216,6 +220,23 @@ final class CallRunner {
                 begin(held, true);
             }
         });
+    }
+
+    /**
+     * A named call that is too large to pass on may have run. A withdrawal that has no attempt gets the record, and otherwise
+     * does nothing. It needs only the fingerprint of the arguments.
+     */
+    private void askForRecord(ClientCall call, byte[] refusal) {
+        call.isRead = false;
+        call.headerLength = view.operationOffset() - call.offset;
+        call.setMayBeRepeat(true);
+        call.leaseHolder = 0;
+        call.meterNote = meter.began(view);
+        call.fingerprint = Envelope.fingerprintOf(view);
+        call.becomeWithdrawal(view.argumentsOffset() - call.offset, refusal);
+        pending.tag(call, false);
+        pending.charge(call, call.share == Share.WAITING ? Share.COMMON : call.share);
+        sender.start(call, false);
     }
 
     private void onResult(ClientCall call, Status status, byte[] bytes, int offset, int length) {

@@ -3,6 +3,7 @@ package io.muster.node.relay;
 import io.muster.node.combine.Cohort;
 import io.muster.node.combine.OpenCall;
 import io.muster.node.wire.EnvelopeWriter;
+import io.muster.protocol.CallHeader;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     private boolean mayBeRepeat;
 
     private boolean resent;
+
+    /** Its answer, if it only asks for its record and there is none. */
+    byte @Nullable [] refusal;
 
     /** The combined call that has its arguments, which its own bytes then lack. */
     private @Nullable OpenCall memberOf;
@@ -87,6 +91,12 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     final void becomeMember(OpenCall of, int lengthWithoutArguments) {
         memberOf = of;
         keepOnly(lengthWithoutArguments);
+    }
+
+    final void becomeWithdrawal(int lengthWithoutArguments, byte[] ifNotMade) {
+        keepOnly(lengthWithoutArguments);
+        bytes[offset] |= (byte) CallHeader.WITHDRAW;
+        refusal = ifNotMade;
     }
 
     /** It has no group, since the node itself answers it, or its parts do. */
@@ -177,6 +187,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** Before it stands for another call. */
     final void forgetSending() {
         memberOf = null;
+        refusal = null;
         resent = false;
     }
 

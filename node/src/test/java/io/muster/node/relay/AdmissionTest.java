@@ -6,6 +6,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.Operation;
+import io.muster.protocol.Position;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.ArrayList;
@@ -46,6 +47,22 @@ class AdmissionTest {
         refuse(unnamed(), "allreduce", runIn(NAMESPACE + 1));
         assertThat(home.forwarded).isEmpty();
         assertThat(answers).containsExactly(Status.FULL, Status.FULL);
+    }
+
+    @Test
+    void aNamedCallThatIsTooLargeGetsItsRecordIfItHasOne() {
+        home.largestCallBytes = 100;
+        for (byte[] groupsAnswer : List.of(Values.result(1), Status.WITHDRAWN.result(""))) {
+            ByteWriter put = new ByteWriter();
+            CallHeader.positional(
+                    put, 0, NAMESPACE, CallHeader.NO_WAIT_LIMIT, new byte[] {'w'}, new Position(1, 1, 1, 0, 0));
+            Values.write(Operation.begin(put, "queue", "trees", "put"), new byte[1000]);
+            home.relay.tasks.call(put, () -> {}, result -> answers.add(Status.of(result[0])));
+            turn();
+            home.answerAll(groupsAnswer);
+            turn();
+        }
+        assertThat(answers).containsExactly(Status.OK, Status.NO_ROOM);
     }
 
     private Role runIn(long namespace) {

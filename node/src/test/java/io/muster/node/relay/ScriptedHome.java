@@ -22,6 +22,7 @@ final class ScriptedHome implements RelayNode {
 
     final List<Runnable> tasks = new ArrayList<>();
     long now;
+    long largestCallBytes = Long.MAX_VALUE;
     int routeChecks;
 
     ScriptedHome(long budgetBytes) {
@@ -88,7 +89,7 @@ final class ScriptedHome implements RelayNode {
 
     @Override
     public long largestCallBytes() {
-        return Long.MAX_VALUE;
+        return largestCallBytes;
     }
 
     @Override

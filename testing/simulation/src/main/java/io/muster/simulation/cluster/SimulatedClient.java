@@ -237,6 +237,10 @@ public final class SimulatedClient {
 
     private ModelResult resultOf(Throwable failure, boolean namedArrival) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        if (cause instanceof IllegalStateException
+                && String.valueOf(cause.getMessage()).startsWith("several parties")) {
+            return ModelResult.NO_ANSWER; // The arrival that this call was to resume still counts.
+        }
         if (!(cause instanceof MusterException error)) {
             throw new Violation(process + " got an exception that the client does not document", failure);
         }
