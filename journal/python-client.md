@@ -12,8 +12,8 @@ Python brought three problems that the Java client does not have:
 
 - A task can be cancelled after its answer has come. The answer is then put back, so that an equal request gets it.
   Otherwise a cancelled `take` would lose an item, and a named client's repeat would run under a new number.
-- `KeyboardInterrupt` can land between a write and its bookkeeping. The client then drops its connection and engine
-  rather than risk sending half a frame twice.
+- `KeyboardInterrupt` can land between a write and its bookkeeping. The client then drops its connection
+  rather than risk sending half a frame twice ([interrupts](python-interrupts.md)).
 - A cloned process may keep its pid and monotonic clock. After a gap on the wall clock, the client pings before it uses
   its id.
 

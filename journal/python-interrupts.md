@@ -28,7 +28,8 @@ Those blocks only make things prompt.
   the ledger of calls that have no caller. A call enters one before it leaves the other, and where both have it the ledger wins. Every call is
   sent again under its identity, so other threads notice nothing.
 - A request leaves the callers' table as the last thing before its result is returned, and `close` waits for that.
-- A sleeping thread looks once a second whether its leader is there, and an event loop always has a spare turn booked.
+- A sleeping thread looks once a second whether its leader is there and taking turns, since it may have left, or be in a handler that
+  waits for that very thread. An event loop always has a spare turn booked.
 
 A named client's positions are many values that change together. Rolling them back was not worth its risk, since `resume` finds the place
 again, so such a client refuses calls in program order until then.

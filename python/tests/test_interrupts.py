@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import ROOT, eventually, python
@@ -91,27 +92,49 @@ def test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped(run, clie
             loop.run_until_complete(take)
 
 
-def test_a_signal_handler_that_closes_the_client_sees_the_closing_through(run, client):
-    worker, sizes = muster.Client(namespace=run), []
-
-    def close(*_):
-        client.queue("handled").put("job")
-        worker.close()
-        sizes.append(client.queue("handled").size())  # It could end the process here.
+@contextlib.contextmanager
+def handled_while_waiting(handler, has_begun):
+    """Runs the handler as a signal's, when this thread is about to poll for a wait that has begun."""
 
     def signal_in_poll(_frame, event, function):
         if event == "c_call" and function.__name__ == "poll":
             sys.setprofile(None)
-            eventually(lambda: has_waiter(client, "handled"))
+            eventually(has_begun)
             os.kill(os.getpid(), signal.SIGUSR1)
 
-    worker.counter("connected").add()
-    previous = signal.signal(signal.SIGUSR1, close)
+    previous = signal.signal(signal.SIGUSR1, lambda *_: handler())
     try:
         sys.setprofile(signal_in_poll)
-        with pytest.raises(muster.OutcomeUnknownError):
-            worker.queue("handled").take()
+        yield
     finally:
         sys.setprofile(None)
         signal.signal(signal.SIGUSR1, previous)
+
+
+@pytest.fixture
+def worker(cluster, run):
+    """It is connected and has a fresh stamp, so its next call is sent before it polls."""
+    with muster.Client(cluster.nodes, nodes="only-given", namespace=run) as worker:
+        worker.counter("connected").add()
+        yield worker
+
+
+def test_a_signal_handler_that_closes_the_client_sees_the_closing_through(client, worker):
+    sizes = []
+
+    def close():
+        client.queue("handled").put("job")
+        worker.close()
+        sizes.append(client.queue("handled").size())  # It could end the process here.
+
+    with handled_while_waiting(close, lambda: has_waiter(client, "handled")), pytest.raises(muster.OutcomeUnknownError):
+        worker.queue("handled").take()
     assert sizes == [1]
+
+
+def test_other_threads_go_on_while_a_signal_handler_waits_for_them(client, worker):
+    def join_producer():
+        pool.submit(worker.queue("joined").put, "job").result(timeout=30)
+
+    with ThreadPoolExecutor(1) as pool, handled_while_waiting(join_producer, lambda: has_waiter(client, "joined")):
+        assert worker.queue("joined").take() == "job"

@@ -33,6 +33,11 @@ class _Waiter(Visit):
     due = NEVER
     #: It sleeps by acquiring this.
     sleep: threading.Lock | None = None
+    #: A leader that it has seen miss a turn, as one does whose thread is busy in a signal handler.
+    stalled_leader: _Waiter | None = None
+
+    def cannot_lead(self, other: _Waiter) -> bool:
+        return self.thread == other.thread or self.is_over()
 
 
 class BlockingDriver(Driver):
@@ -51,6 +56,7 @@ class BlockingDriver(Driver):
         #: None if it must be made anew.
         self._watched: Watched | None = None
         self._leader_sleeps_until = -NEVER
+        self._leaders_turns = 0
         self._alarm: tuple[socket.socket, socket.socket] | None = None
 
     def run(self, request: Request[Any]) -> Any:
@@ -111,22 +117,26 @@ class BlockingDriver(Driver):
     def _follow(self, waiter: _Waiter) -> bool:
         """Sleeps, and says whether the request is done."""
         assert waiter.sleep is not None
+        turns_seen, sleeps_without_turn = -1, 0
         while not waiter.sleep.acquire(timeout=_LONGEST_SLEEP) and not waiter.request.done:
-            leader = self._leader
-            if leader is None or leader.is_over() or leader.thread == waiter.thread:
+            sleeps_without_turn = sleeps_without_turn + 1 if turns_seen == self._leaders_turns else 0
+            turns_seen, leader = self._leaders_turns, self._leader
+            if leader is None or leader.is_over() or sleeps_without_turn > 1:
+                waiter.stalled_leader = leader
                 break
         return waiter.request.done
 
     def _step(self, waiter: _Waiter, action: Any, arguments: tuple[object, ...]) -> None:
         """A waiter's turn, which ends by deciding how it waits for the next."""
-        leader = self._leader
-        if leader is None or (leader is not waiter and (leader.thread == waiter.thread or leader.is_over())):
+        leader, stalled, waiter.stalled_leader = self._leader, waiter.stalled_leader, None
+        if leader is None or (leader is not waiter and (leader is stalled or leader.cannot_lead(waiter))):
             if leader is not None:
                 self._watched = None  # One poll object cannot be in two polls.
             self._leader = waiter
             self._followers.pop(waiter.request, None)
         if waiter is self._leader:
             self._leader_sleeps_until = -NEVER
+            self._leaders_turns += 1
         self._act(action, arguments)
         waiter.watched = None
         if waiter.request.done:
