@@ -86,10 +86,10 @@ final class EveryMethod {
 
         var permits = client.semaphore("semaphore");
         permits.init(2);
-        permits.acquire(2, Duration.ofMillis(600_290));
+        long lease = permits.acquire(2, Duration.ofMillis(600_290));
         permits.tryAcquire(1, Duration.ZERO);
-        permits.renew(1, Duration.ofSeconds(600));
-        permits.release(1);
+        permits.renew(lease, Duration.ofSeconds(600));
+        permits.release(lease);
         permits.availablePermits();
     }
 }

@@ -199,3 +199,19 @@ def test_a_lease_that_comes_as_its_client_closes_is_released_or_reported(run, cl
 
     asyncio.run(close_in_mid_acquire())
     assert client.semaphore(lock).available() == (0 if name else 1)
+
+
+def test_a_rerun_that_gave_up_waiting_for_its_lost_lease_closes_cleanly(run, client):
+    client.semaphore("lost").init(1)
+    with muster.Client(namespace=run, name="ada") as first:
+        first.semaphore("lost").release(first.semaphore("lost").acquire())
+    client.semaphore("lost").acquire()
+
+    async def give_up_and_close():
+        async with muster.AsyncClient(namespace=run, name="ada") as rerun:
+            acquire = asyncio.ensure_future(rerun.semaphore("lost").acquire())
+            await asyncio.to_thread(eventually, lambda: has_waiter(client, "lost"))
+            acquire.cancel()
+
+    asyncio.run(give_up_and_close())
+    assert not has_waiter(client, "lost")

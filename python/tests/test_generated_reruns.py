@@ -55,6 +55,8 @@ class Run:
             return is_plain and self.difference == "finds no room" and self.draw.random() < 0.25
 
         def die_or_answer(call: Any, result: Result) -> None:
+            if call.survey is not None and call.survey._slot:  # Its calls to later groups are like the first.
+                return answered(call, result)
             if self.answers_left == 0:
                 driver._turn = lambda *_: None
                 driver.has_loose_ends = lambda: False

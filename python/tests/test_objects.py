@@ -54,8 +54,10 @@ def use_every_method(client):
     assert (queue.take(), queue.poll(), queue.take(limit=0)) == ("a", "b", None)
 
     permits = client.semaphore("semaphore")
-    assert (permits.init(2), permits.acquire(2, ttl=600.29), permits.try_acquire()) == (True, 1, None)
-    assert (permits.renew(1, 600), permits.release(1), permits.available()) == (True, True, 2)
+    assert permits.init(2)
+    lease = permits.acquire(2, ttl=600.29)  # Its number depends on what other tests have acquired in its group.
+    assert (lease > 0, permits.try_acquire()) == (True, None)
+    assert (permits.renew(lease, 600), permits.release(lease), permits.available()) == (True, True, 2)
 
 
 def test_every_method(client):

@@ -299,8 +299,14 @@ class Calls:
         self.add(call)
 
     def withdraw(self, call: Call) -> None:
-        """From now on its copies take it back."""
-        call.withdrawing = True
+        """From now on its copies take it back.
+
+        A `reacquire` is ended by its limit instead, since only that answer shows that its lease is not held.
+        """
+        if call.asked_for is None:
+            call.withdrawing = True
+        else:
+            call.is_ending = True
         self._send_anew(call)
 
     def end_wait(self, call: Call) -> None:
