@@ -85,6 +85,7 @@ final class Progress {
     boolean canTakeEntries(Log log) {
         return sentIndex < log.lastIndex()
                 && !needsSnapshot(log)
+                && windowStart >= log.base().index() // Or what is in flight could not be measured.
                 && log.bytesAfter(windowStart) - log.bytesAfter(sentIndex) < WINDOW_BYTES;
     }
 

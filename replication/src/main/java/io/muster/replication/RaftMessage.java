@@ -57,6 +57,12 @@ public sealed interface RaftMessage {
         public Append withoutEntries() {
             return new Append(term, previous, List.of(), commit, trimIndex, round, epoch, membershipVersion, isUrgent);
         }
+
+        /** No replica rejects this, so the leader does not send its entries again. */
+        public Append asBareHeartbeat() {
+            return new Append(
+                    term, LogPosition.NOTHING, List.of(), commit, trimIndex, round, epoch, membershipVersion, isUrgent);
+        }
     }
 
     /**
@@ -114,6 +120,10 @@ public sealed interface RaftMessage {
     /** The answer to a {@link Fetch}. {@code last} is the end of the sender's log. */
     record Copy(long term, long life, LogPosition previous, List<Entry> entries, long commit, LogPosition last)
             implements RaftMessage {
+        public Copy withoutEntries() {
+            return new Copy(term, life, previous, List.of(), commit, last);
+        }
+
         @Override
         public boolean isUrgent() {
             return false;

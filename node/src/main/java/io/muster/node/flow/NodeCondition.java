@@ -14,6 +14,9 @@ public final class NodeCondition {
 
     private static final long LONGEST_DOUBT_MILLIS = 10_000;
 
+    /** A low disk still takes a snapshot that adds this little, such as the directory's. */
+    private static final int SLIGHT_GROWTHS_PER_RESERVE = 1024;
+
     private final Store store;
     private final NodeSettings settings;
     private long awaitedTicket;
@@ -28,6 +31,9 @@ public final class NodeCondition {
     private boolean diskLow;
     private boolean full;
     private long stateBytes;
+    private long freeDiskBytes = Long.MAX_VALUE;
+    private long unsavedBytes;
+    private long largestSnapshot;
     private volatile long largestCallBytes = Long.MAX_VALUE;
 
     public NodeCondition(Store store, NodeSettings settings) {
@@ -77,11 +83,32 @@ public final class NodeCondition {
         return slow;
     }
 
-    public void update(long now, long totalStateBytes, long roomForSnapshots) {
+    /** What the disk could still take of its peers' data. It leaves most of the reserve, which the log needs. */
+    public long bearableDiskBytes() {
+        return freeDiskBytes - settings.diskReserveBytes() / 4 * 3 - unsavedBytes - largestSnapshot;
+    }
+
+    /**
+     * Whether a snapshot can be written now, and saved again later.
+     *
+     * @param growth by how much it is larger than the replica that it replaces
+     * @param incoming what other snapshots have yet to write
+     */
+    public boolean hasDiskFor(long bytes, long growth, long incoming) {
+        long lasting = growth + Math.max(0, bytes - largestSnapshot);
+        return bytes + incoming <= freeDiskBytes - settings.diskReserveBytes() / 4
+                && (growth <= settings.diskReserveBytes() / SLIGHT_GROWTHS_PER_RESERVE
+                        || lasting + incoming <= bearableDiskBytes());
+    }
+
+    public void update(long now, long totalStateBytes, long totalUnsavedBytes, long largestSnapshotBytes) {
         timeSyncs(now);
         stateBytes = totalStateBytes;
         largestCallBytes = settings.largestCallBeside(stateBytes);
-        diskLow = store.freeBytes() < settings.diskReserveBytes() + roomForSnapshots;
+        freeDiskBytes = store.freeBytes();
+        unsavedBytes = totalUnsavedBytes;
+        largestSnapshot = largestSnapshotBytes;
+        diskLow = freeDiskBytes < settings.diskReserveBytes() + unsavedBytes + largestSnapshot;
         boolean nowFull = diskLow || stateBytes > settings.stateBytes();
         if (nowFull != full) {
             LOG.warn(

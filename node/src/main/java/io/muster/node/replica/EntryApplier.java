@@ -7,6 +7,7 @@ import io.muster.node.entry.EntryBatch;
 import io.muster.node.entry.LazyState;
 import io.muster.node.entry.Pieces;
 import io.muster.node.relay.LoneCaller;
+import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.state.core.Replies;
 import java.util.List;
@@ -26,6 +27,9 @@ final class EntryApplier {
 
     /** Of the last entry that has been applied, or left to the other thread. */
     long index;
+
+    /** How many of the entries applied in this run have only moved the clock. */
+    long clockEntries;
 
     private final ReplicaServices services;
     private final Replicas groups;
@@ -99,9 +103,10 @@ final class EntryApplier {
     }
 
     private void applyCalls(Entry entry) {
+        ByteReader envelopes = Commands.Calls.read(entry).envelopes();
+        clockEntries += envelopes.hasMore() ? 0 : 1;
         groups.loneCaller.onCall(
-                LoneCaller.originOf(Commands.Calls.read(entry).envelopes()),
-                services.clock().now());
+                LoneCaller.originOf(envelopes), services.clock().now());
         LazyState lazy = group.lazyState();
         boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
                 || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;

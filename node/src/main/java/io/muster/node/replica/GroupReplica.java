@@ -43,6 +43,17 @@ public final class GroupReplica {
     boolean active;
     boolean retired;
 
+    /** The job for whose sake committed entries wait to be applied. */
+    @Nullable
+    SnapshotJob holder;
+
+    /** Whether a single call has spoilt a snapshot, so that the next must hold the group from its start. */
+    boolean needsHeldSnapshot;
+
+    /** What the node had too little of when it was last offered a snapshot. */
+    @Nullable
+    String lackedRoom;
+
     private final ReplicaServices services;
     private final Replicas groups;
     private final LongCalls longCalls;
@@ -50,6 +61,7 @@ public final class GroupReplica {
     private @Nullable LazyState state;
     private @Nullable Primary primary;
     private long savedIndex;
+    private long savedStateBytes;
     private boolean missedTick;
 
     GroupReplica(
@@ -66,6 +78,7 @@ public final class GroupReplica {
         this.id = id;
         this.state = state == null ? null : groups.hold(state);
         savedIndex = log.base().index();
+        savedStateBytes = stateBytes();
         applier = new EntryApplier(services, groups, this, savedIndex);
         host = new GroupHost(services, groups, id, offer, record);
         replica = new Replica(services.self(), host, services.settings().timing(), record.hardState(), log, durable);
@@ -97,6 +110,10 @@ public final class GroupReplica {
     /** Whether another thread is applying a slow entry, which {@link #state} would wait for. */
     public boolean isBusy() {
         return state != null && state.isBusy();
+    }
+
+    boolean isHeld() {
+        return holder != null;
     }
 
     /** Whether the state, as far as it has been applied, may give answers. */
@@ -186,6 +203,11 @@ public final class GroupReplica {
         return savedIndex;
     }
 
+    /** What that state took on the heap. */
+    long savedStateBytes() {
+        return savedStateBytes;
+    }
+
     /** While this holds, the group's snapshot and log must stay on disk as they are. */
     boolean isPinned() {
         dependants.removeIf(
@@ -236,7 +258,7 @@ public final class GroupReplica {
         if (primary != null && host.isImpaired()) {
             handOverToAnyFit();
         }
-        missedTick = isBusy();
+        missedTick = isBusy() || isHeld();
         if (primary != null && !missedTick) {
             primary.tick(state());
         } else if (state != null) {
@@ -273,7 +295,7 @@ public final class GroupReplica {
                 missedTick = false;
                 primary.tick(state());
             }
-        } else {
+        } else if (!isHeld()) {
             applier.applySlice();
         }
         if (primary != null && !isBusy()) {
@@ -307,8 +329,9 @@ public final class GroupReplica {
     }
 
     /** Makes a finished snapshot of this replica's own state its base on disk. */
-    void adopt(Store.SnapshotWriter snapshot, long index) {
+    void adopt(Store.SnapshotWriter snapshot, long index, long stateBytes) {
         adopt(snapshot, index, true);
+        savedStateBytes = stateBytes;
     }
 
     /** Replaces the state by a peer's, whose snapshot is durable here. */
@@ -317,6 +340,7 @@ public final class GroupReplica {
         replica.install(header.position(), header.membership());
         state = null; // Both may not fit.
         state = groups.hold(restored.get());
+        savedStateBytes = stateBytes();
         applier.index = header.position().index();
         applier.pieces.restore(header.pieces());
         groups.activate(this);

@@ -56,8 +56,8 @@ final class HeldCalls {
         return small.bytes + bulk.bytes;
     }
 
-    boolean holdsBulk() {
-        return bulk.bytes > 0;
+    long bulkBytes() {
+        return bulk.bytes;
     }
 
     boolean hasRoomFor(int length) {

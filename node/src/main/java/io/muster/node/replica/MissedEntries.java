@@ -2,66 +2,160 @@ package io.muster.node.replica;
 
 import io.muster.node.entry.Commands;
 import io.muster.replication.Entry;
+import io.muster.replication.LogPosition;
 import io.muster.replication.RaftMessage;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.muster.state.core.Room;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps entries out of a follower's log if the others committed them without its offer of room, and they might not fit.
- * Once in the log, they would be applied at every start. Nor were they paced, so they wait while the node is swamped.
+ * Keeps entries out of a follower's log if they were made without its offer of room, and might not fit its heap or disk.
+ * Once in the log, they would be applied at every start. Those that the others have committed were not paced either, so
+ * they wait while the node is swamped.
  */
 final class MissedEntries {
-    /** By then the entries that were taken have been applied, and count as state. */
+    /** So long after entries have been applied, they count as state. */
     private static final long COUNTED_MILLIS = 300;
 
-    private record Taken(long bytes, long at) {}
+    /** If the others have not committed refused entries by then, they cannot, and refusing would stop the group. */
+    private static final long NEEDED_AFTER_MILLIS = 2000;
+
+    // How many primaries' queues may wait for the disk.
+    private static final int UNSYNCED_QUEUES = 8;
+    private static final int UNSYNCED_QUEUES_IN_STALL = 2;
+    private static final long LEAST_UNSYNCED_BYTES = 16 << 20;
+
+    private enum Verdict {
+        TAKE,
+        WAIT,
+        ASK_FOR_SNAPSHOT
+    }
+
+    private static final class Taken {
+        final GroupReplica group;
+        final long bytes;
+        final long lastIndex;
+        long unappliedAt;
+
+        Taken(GroupReplica group, long bytes, long lastIndex, long now) {
+            this.group = group;
+            this.bytes = bytes;
+            this.lastIndex = lastIndex;
+            unappliedAt = now;
+        }
+    }
 
     private final ReplicaServices services;
-    private final Int2ObjectMap<Taken> takenByGroup = new Int2ObjectOpenHashMap<>();
+    private final List<Taken> taken = new ArrayList<>();
+
+    /** By group, when uncommitted entries were first refused. */
+    private final Int2LongMap refusedSince = new Int2LongOpenHashMap();
 
     MissedEntries(ReplicaServices services) {
         this.services = services;
     }
 
     /** The message as the replica is to receive it. */
-    RaftMessage screen(GroupReplica group, RaftMessage message, boolean swamped) {
-        if (!(message instanceof RaftMessage.Append append) || append.entries().isEmpty()) {
-            return message;
+    RaftMessage screen(int from, GroupReplica group, RaftMessage message, boolean swamped) {
+        if (message instanceof RaftMessage.Append append && !append.isUrgent() && isDiskFarBehind()) {
+            return append.asBareHeartbeat();
+        } else if (message instanceof RaftMessage.Append append
+                && !append.entries().isEmpty()) {
+            Verdict verdict = judge(group, append.previous(), append.entries(), append.commit(), swamped);
+            group.offer.wantsSnapshot = verdict == Verdict.ASK_FOR_SNAPSHOT;
+            return verdict == Verdict.TAKE ? append : append.withoutEntries();
+        } else if (message instanceof RaftMessage.Copy copy && !copy.entries().isEmpty()) {
+            Verdict verdict = isDiskFarBehind()
+                    ? Verdict.WAIT
+                    : judge(group, copy.previous(), copy.entries(), copy.commit(), swamped);
+            if (verdict == Verdict.ASK_FOR_SNAPSHOT) {
+                group.host.send(
+                        from, new RaftMessage.Fetch(group.replica.term(), copy.life(), LogPosition.NOTHING.index()));
+            }
+            return verdict == Verdict.TAKE ? copy : copy.withoutEntries();
         }
-        group.offer.wantsSnapshot = false;
-        if (append.previous().index() >= append.commit() || !group.hasState()) {
-            return message;
-        }
-        if (swamped) {
-            return append.withoutEntries();
-        }
-        long now = services.clock().now();
-        long needed = mostGrowth(group, append.entries());
-        long bearable = services.memory().bearableBytes();
-        long others = 0;
-        for (Int2ObjectMap.Entry<Taken> each : takenByGroup.int2ObjectEntrySet()) {
-            Taken taken = each.getValue();
-            others += each.getIntKey() != group.id && now - taken.at < COUNTED_MILLIS ? taken.bytes : 0;
-        }
-        if (needed + others > bearable) {
-            group.offer.wantsSnapshot = needed > bearable && group.unappliedBytes() == 0;
-            return append.withoutEntries();
-        }
-        takenByGroup.put(group.id, new Taken(needed, now));
         return message;
     }
 
-    /** Calls add up to twice their own size, and beyond that what their entries' ceilings allow. */
-    private static long mostGrowth(GroupReplica group, List<Entry> entries) {
-        long bytes = group.replica.log().bytesAfter(group.appliedIndex());
-        long ceiling = 0;
-        for (Entry entry : entries) {
-            bytes += entry.bytes().length;
-            if (entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE) {
-                ceiling = Math.max(ceiling, Commands.Calls.read(entry).room().ceiling());
+    void tick(long now) {
+        for (Taken each : taken) {
+            if (each.group.appliedIndex()
+                    < Math.min(each.lastIndex, each.group.replica.log().lastIndex())) {
+                each.unappliedAt = now;
             }
         }
-        return 2 * bytes + Math.max(0, ceiling - group.offer.room().ceiling());
+        taken.removeIf(each -> each.group.retired || now - each.unappliedAt >= COUNTED_MILLIS);
+    }
+
+    /** Each group's window is small, but a node has many. */
+    private boolean isDiskFarBehind() {
+        int queues = services.condition().isDiskStalled() ? UNSYNCED_QUEUES_IN_STALL : UNSYNCED_QUEUES;
+        return services.store().unsyncedBytes()
+                > Math.max(LEAST_UNSYNCED_BYTES, queues * services.settings().queuedBytes());
+    }
+
+    private Verdict judge(GroupReplica group, LogPosition previous, List<Entry> entries, long commit, boolean swamped) {
+        if (!group.hasState()) {
+            return Verdict.TAKE;
+        }
+        boolean committed = previous.index() < commit;
+        Growth growth = Growth.of(group, entries);
+        if ((committed || growth.beyondOffer == 0) && !refusedSince.isEmpty()) {
+            refusedSince.remove(group.id);
+        }
+        if (!committed && growth.beyondOffer == 0) {
+            return Verdict.TAKE;
+        } else if (committed && swamped) {
+            return Verdict.WAIT;
+        }
+        long now = services.clock().now();
+        long bearable = Math.min(
+                services.memory().bearableBytes(),
+                growth.addsData ? services.condition().bearableDiskBytes() : Long.MAX_VALUE);
+        long others = 0;
+        for (Taken each : taken) {
+            others += each.group == group ? 0 : each.bytes;
+        }
+        if (growth.most() + others <= bearable) {
+            refusedSince.remove(group.id);
+        } else if (committed) {
+            return growth.most() > bearable && group.unappliedBytes() == 0 ? Verdict.ASK_FOR_SNAPSHOT : Verdict.WAIT;
+        } else if (now - refusedSince.computeIfAbsent(group.id, _ -> now) < NEEDED_AFTER_MILLIS) {
+            return Verdict.WAIT;
+        }
+        if (group.replica.holds(previous)) {
+            taken.removeIf(each -> each.group == group);
+            taken.add(new Taken(group, growth.most(), previous.index() + entries.size(), now));
+        }
+        return Verdict.TAKE;
+    }
+
+    /**
+     * @param bytes of these entries and those that are yet to be applied
+     * @param beyondOffer how far their ceilings pass this replica's
+     * @param addsData false if they were made for a disk that is low
+     */
+    private record Growth(long bytes, long beyondOffer, boolean addsData) {
+        static Growth of(GroupReplica group, List<Entry> entries) {
+            long bytes = group.replica.log().bytesAfter(group.appliedIndex());
+            long ceiling = 0;
+            boolean addsData = false;
+            for (Entry entry : entries) {
+                bytes += entry.bytes().length;
+                if (entry.kind() == Commands.CALLS || entry.kind() == Commands.LAST_PIECE) {
+                    Room room = Commands.Calls.read(entry).room();
+                    ceiling = Math.max(ceiling, room.ceiling());
+                    addsData |= !room.diskLow();
+                }
+            }
+            return new Growth(bytes, Math.max(0, ceiling - group.offer.room().ceiling()), addsData);
+        }
+
+        /** Calls add up to twice their own size, and beyond that what their ceilings allow. */
+        long most() {
+            return 2 * bytes + beyondOffer;
+        }
     }
 }

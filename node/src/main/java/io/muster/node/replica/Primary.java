@@ -31,6 +31,14 @@ final class Primary {
 
     private static final long FAULT_AUDIT_MILLIS = 500;
 
+    /** Time enters a group only with an entry, so the next primary loses what has passed since the last. */
+    private static final long CLOCK_ENTRY_MILLIS = 1000;
+
+    /** A timer this far off is mostly a mere mark on a set or a piece, and a minute more or less is nothing to it. */
+    private static final long DISTANT_MILLIS = 1L << 31;
+
+    private static final long DISTANT_CLOCK_ENTRY_MILLIS = 60_000;
+
     /** Smaller runs of calls are taken while bulk has filled the node's log, so that they need not wait behind it. */
     static final int BULK_BYTES = 16 << 10;
 
@@ -60,6 +68,7 @@ final class Primary {
     private long nextFaultAuditAt;
     private long auditedIndex;
     private long nextLeaseCheckAt;
+    private long nextClockCheckAt;
 
     private record Reads(long round, long index, byte[] bytes, int offset, int length) {}
 
@@ -146,7 +155,7 @@ final class Primary {
             checkLeases(state, now);
         }
         long lastIndex = group.replica.log().lastIndex();
-        if (group.appliedIndex() == lastIndex && state.view().millisUntilDue() <= now - proposer.lastProposalAt()) {
+        if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
             proposer.proposeGathered();
         } else if (group.audit.isUrgent()
                 ? now >= lastAuditAt + auditMillis() / HASTE_WHILE_DIFFERING
@@ -162,6 +171,19 @@ final class Primary {
         }
     }
 
+    private boolean needsClockEntry(GroupState state, long now) {
+        long unloggedMillis = now - proposer.lastProposalAt();
+        if (state.view().millisUntilDue() <= unloggedMillis) {
+            return true;
+        } else if (unloggedMillis < CLOCK_ENTRY_MILLIS || now < nextClockCheckAt) {
+            return false;
+        }
+        nextClockCheckAt = now + CLOCK_ENTRY_MILLIS;
+        long untilAlarm = state.view().millisUntilAlarm();
+        return untilAlarm < DISTANT_MILLIS
+                || (untilAlarm != Long.MAX_VALUE && unloggedMillis >= DISTANT_CLOCK_ENTRY_MILLIS);
+    }
+
     private long auditMillis() {
         return Math.max(services.settings().auditMillis(), services.condition().stateBytes() / AUDITED_BYTES_PER_MILLI);
     }
@@ -173,6 +195,7 @@ final class Primary {
 
     void split(int slot) {
         if (leader.isSettled() && group.canSplitAt(slot, group.replica.log().membership())) {
+            proposer.proposeGathered(); // The child's clock starts from the last entry's.
             leader.propose(Commands.split(slot));
         }
     }

@@ -39,6 +39,14 @@ final class Proposer {
     private long lastProposalAt;
     private long lastTotalsIndex;
 
+    /** Totals go in even if the log is busy, once it has committed what it held when they last had a turn, or were none. */
+    private long totalsDueIndex;
+
+    /** The large runs that have gone into the log, and how many bytes those must be before totals get another place in line. */
+    private long loggedBulkBytes;
+
+    private long totalsTurnAt;
+
     Proposer(ReplicaServices services, GroupReplica group, Leader leader, Supplier<Room> room) {
         this.services = services;
         this.group = group;
@@ -92,13 +100,16 @@ final class Proposer {
         while (!batchEnds.isEmpty() && batchEnds.firstLong() <= group.replica.commit()) {
             batchEnds.dequeueLong();
         }
-        if (leader.acceptsProposals() && batchEnds.size() < BATCHES_IN_FLIGHT) {
-            if (!totals.isEmpty() && bulk.isEmpty() && !held.holdsBulk()) {
-                gatherTotals();
-            }
-            if (!gathered.isEmpty()) {
-                proposeGathered();
-            }
+        boolean logHasRoom = batchEnds.size() < BATCHES_IN_FLIGHT;
+        boolean totalsGo = leader.acceptsProposals() && !totals.isEmpty() && isTurnOfTotals(logHasRoom);
+        if (totalsGo) {
+            gatherTotals();
+        }
+        if (leader.acceptsProposals() && (logHasRoom || totalsGo) && !gathered.isEmpty()) {
+            proposeGathered();
+        }
+        if (totalsGo || totals.isEmpty()) {
+            totalsDueIndex = group.replica.log().lastIndex() + 1;
         }
         int pieceBytes = services.settings().pieceBytes();
         while (!bulk.isEmpty()
@@ -107,6 +118,16 @@ final class Proposer {
                 && window.admits(bulk.nextBytes(pieceBytes), group.replica.log().lastIndex() + 1)) {
             bulk.takeNext(pieceBytes, this::proposeBulk);
         }
+    }
+
+    /** They combine best if they are left to wait, but no stream of other calls may keep them waiting for ever. */
+    private boolean isTurnOfTotals(boolean logHasRoom) {
+        return (logHasRoom || group.replica.commit() >= totalsDueIndex)
+                && (waitingBulkBytes() == 0 || loggedBulkBytes >= totalsTurnAt);
+    }
+
+    private long waitingBulkBytes() {
+        return bulk.bytes() + held.bulkBytes();
     }
 
     private long unappliedBytes() {
@@ -135,7 +156,11 @@ final class Proposer {
             }
             if (!run.isEmpty()) {
                 lastTotalsIndex = group.replica.log().lastIndex() + 1; // First, as a large run is proposed at once.
+                long waitingBefore = waitingBulkBytes();
                 held.add(run.array(), 0, run.size());
+                if (waitingBulkBytes() > waitingBefore) {
+                    totalsTurnAt = loggedBulkBytes + waitingBulkBytes();
+                }
             }
             wanted = services.logWindow().holdsBack(run.size()) ? 0 : wanted - run.size();
         }
@@ -149,6 +174,7 @@ final class Proposer {
             bulk.add(bytes, offset, length);
             return;
         }
+        loggedBulkBytes += length >= Primary.BULK_BYTES ? length : 0;
         if (length < EntryBatch.FULL_BYTES || !leader.acceptsProposals()) {
             gathered.add(bytes, offset, length);
             return;
@@ -168,6 +194,7 @@ final class Proposer {
         if (to < run.length()) {
             leader.propose(Commands.piece(run.bytes(), run.offset() + from, run.offset() + to));
         } else {
+            loggedBulkBytes += run.length();
             byte[] calls = entryOf(room.get(), run.bytes(), run.offset() + from, run.offset() + to);
             leader.propose(from == 0 ? calls : Commands.asLastPiece(calls));
         }

@@ -89,6 +89,11 @@ final class Replacement {
         }
 
         @Override
+        boolean isWorthHoldingFor(long now) {
+            return isDiskTaking(now);
+        }
+
+        @Override
         void write(byte[] chunk) {
             writer.write(chunk);
         }

@@ -164,7 +164,7 @@ public final class Replicas {
             group = lifecycle.greetStranger(from, id, message);
         }
         if (group != null) {
-            group.replica.receive(from, missedEntries.screen(group, message, throttle.isSwamped()));
+            group.replica.receive(from, missedEntries.screen(from, group, message, throttle.isSwamped()));
             if (report != null) {
                 group.onRoomReport(from, (RaftMessage.Ack) message, report);
             }
@@ -220,8 +220,9 @@ public final class Replicas {
             unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
         }
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
-        services.condition().update(now, stateBytes, unsavedBytes + largestSnapshot);
+        services.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
         services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
+        missedEntries.tick(now);
         throttle.review(all(), now);
         KeptLogs.trim(all(), services);
         if (now >= nextLookForCopiesAt) {
@@ -267,7 +268,7 @@ public final class Replicas {
                 group.apply();
             }
             boolean behind = !group.retired && group.unappliedBytes() > 0;
-            more |= behind && !group.isBusy();
+            more |= behind && !group.isBusy() && !group.isHeld();
             group.active = behind || (!group.retired && group.isWaiting());
             if (group.active) {
                 active.set(kept++, group);

@@ -2,7 +2,6 @@ package io.muster.node.replica;
 
 import io.muster.node.identity.GroupRecord;
 import io.muster.replication.Log;
-import io.muster.replication.Replica;
 import io.muster.storage.Store;
 import java.util.Arrays;
 import java.util.function.Predicate;
@@ -48,7 +47,7 @@ final class SavePolicy {
         boolean anyDue = false;
         for (GroupReplica group : groups.all()) {
             snapshotBytes += services.store().snapshotBytes(group.id);
-            applied += group.appliedIndex();
+            applied += group.appliedIndex() - group.applier.clockEntries;
             anyDue |= isDue(group);
         }
         long now = services.clock().now();
@@ -91,11 +90,24 @@ final class SavePolicy {
 
     @Nullable
     GroupReplica next(Predicate<GroupReplica> isFree) {
+        boolean logFirst = services.store().logBytes() > limitBytes / 2;
+        GroupReplica first = logFirst ? nextPinningLog(isFree) : nextDue(isFree);
+        if (first != null) {
+            return first;
+        }
+        return logFirst ? nextDue(isFree) : nextPinningLog(isFree);
+    }
+
+    private @Nullable GroupReplica nextDue(Predicate<GroupReplica> isFree) {
         for (GroupReplica group : groups.all()) {
             if (isDue(group) && canSave(group, isFree)) {
                 return group;
             }
         }
+        return null;
+    }
+
+    private @Nullable GroupReplica nextPinningLog(Predicate<GroupReplica> isFree) {
         Store store = services.store();
         if (store.logBytes() <= startAtBytes) {
             return null;
@@ -120,11 +132,11 @@ final class SavePolicy {
         return null;
     }
 
-    /** No snapshot can cover entries that are not committed, so those of a group with no primary are written again. */
+    /** No snapshot can cover entries that are not committed, as when the group has no primary or this replica stays behind. So they are written again. */
     private void moveEntriesIfStuck(GroupReplica group) {
         Log log = group.replica.log();
         long logBytes = services.store().logBytes();
-        if (group.replica.leaderId() == Replica.NOBODY && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
+        if (group.commitIndex() == group.savedIndex() && log.bytesAfter(group.savedIndex()) < logBytes / 8) {
             for (long index = group.savedIndex() + 1; index <= log.lastIndex(); index++) {
                 group.host.append(index, log.entryAt(index));
             }
@@ -137,6 +149,7 @@ final class SavePolicy {
         long slack = services.settings().snapshotAfterBytes() / 512;
         return group.host.base() == GroupRecord.Base.SPLIT
                 || (services.store().snapshotBytes(group.id) > 2 * group.stateBytes() + slack
+                        && group.savedStateBytes() - group.stateBytes() > slack / 2 // A file also holds deployed jars.
                         && group.appliedIndex() > group.savedIndex());
     }
 

@@ -3,8 +3,11 @@ package io.muster.node.replica;
 import io.muster.node.env.Lane;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
 import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,28 +24,40 @@ final class SnapshotDownload {
     /** A snapshot that does not fit is asked for again after this long, since the group may have shrunk. */
     private static final long ASK_AGAIN_MILLIS = 5 * SnapshotUpload.STALL_MILLIS;
 
+    /** Each download may have a window on its way, and as much waiting for the disk. */
+    private static final long BUFFERED_BYTES = 2 * SnapshotJob.Save.BACKLOG_BYTES;
+
+    private static final int LEAST_AT_ONCE = 4;
+    private static final long TURN_AGAIN_MILLIS = 250;
+
     final GroupReplica group;
     final long transfer;
 
     private final ReplicaServices services;
     private final int node;
-    private final SnapshotHeader header;
     private final long announcedBytes;
     private final Store.SnapshotWriter writer;
-    private final long begunAt;
+    private SnapshotHeader header;
     private @Nullable SnapshotReader reader;
     private boolean fits;
+    private long refusedUntil;
+    private long writtenBytes;
+
+    /** The chunk whose slices are arriving. */
+    private @Nullable ByteWriter partial;
+
     private long received;
     private long acked;
     private long heardAt;
     private long ackedAt;
     private boolean complete;
+    private boolean gapped;
 
-    /** What a snapshot's first chunk says. {@code stateBytes} is what the state takes on the sender's heap. */
+    /** What a transfer's first slice says. {@code stateBytes} is what the state takes on the sender's heap. */
     record Announcement(int node, long transfer, SnapshotHeader header, long stateBytes) {}
 
-    /** The other downloads hold {@code doubledBytes} in both an old and a new state. */
-    SnapshotDownload(GroupReplica group, Announcement announcement, long doubledBytes, ReplicaServices services) {
+    SnapshotDownload(
+            GroupReplica group, Announcement announcement, List<SnapshotDownload> others, ReplicaServices services) {
         this.group = group;
         this.services = services;
         node = announcement.node();
@@ -50,13 +65,30 @@ final class SnapshotDownload {
         header = announcement.header();
         announcedBytes = announcement.stateBytes();
         writer = services.store().beginSnapshot(group.id);
-        begunAt = services.clock().now();
+        heardAt = services.clock().now();
         long bearable = services.memory().bearableBytes();
-        fits = announcedBytes - group.stateBytes() <= Math.max(0, bearable);
-        if (!fits) {
-            warnOfSize();
-        } else if (announcedBytes + doubledBytes <= bearable / 2 || group.stateBytes() == 0) {
-            reader = new SnapshotReader(services.states());
+        long growth = announcedBytes - group.stateBytes();
+        long incoming =
+                others.stream().mapToLong(SnapshotDownload::unwrittenBytes).sum();
+        long atOnce = Math.max(LEAST_AT_ONCE, services.memory().unappliedLimit() / BUFFERED_BYTES);
+        if (growth > Math.max(0, bearable)) {
+            refuseForLackOf("heap");
+        } else if (!services.condition().hasDiskFor(announcedBytes, growth, incoming)) {
+            refuseForLackOf("disk");
+        } else if (others.stream()
+                        .filter(other -> other.fits && !other.complete)
+                        .count()
+                >= atOnce) {
+            refusedUntil = heardAt + TURN_AGAIN_MILLIS;
+        } else {
+            fits = true;
+            received = 1;
+            group.lackedRoom = null;
+            long doubledBytes =
+                    others.stream().mapToLong(SnapshotDownload::doubledBytes).sum();
+            if (announcedBytes + doubledBytes <= bearable / 2 || group.stateBytes() == 0) {
+                reader = new SnapshotReader(services.states());
+            }
         }
         services.memory().onExpected(growthBytes());
     }
@@ -78,19 +110,48 @@ final class SnapshotDownload {
         return fits ? Math.max(0, newBytes - group.stateBytes()) : 0;
     }
 
-    long doubledBytes() {
+    /** What it holds in both an old and a new state. */
+    private long doubledBytes() {
         return reader == null ? 0 : Math.min(announcedBytes, group.stateBytes());
     }
 
-    void onChunk(long number, byte[] chunk) {
+    private long unwrittenBytes() {
+        return fits ? Math.max(0, announcedBytes - writtenBytes) + writer.backlogBytes() : 0;
+    }
+
+    /** Any slice from the sender shows that its link works, and this download's may be waiting behind it. */
+    void onHeard(int from) {
+        if (from == node && fits && !gapped) {
+            heardAt = services.clock().now();
+        }
+    }
+
+    void onSlice(long number, int chunkBytes, ByteReader slice) {
+        gapped |= number > received;
         if (number != received || complete || !fits) {
             return;
         }
         received++;
-        heardAt = services.clock().now();
+        ByteWriter chunk = partial == null ? new ByteWriter(chunkBytes) : partial;
+        chunk.raw(slice.array(), slice.position(), slice.remaining());
+        partial = chunk.size() < chunkBytes ? chunk : null;
+        if (partial == null) {
+            onChunk(chunk.array().length == chunkBytes ? chunk.array() : chunk.toArray());
+        }
+    }
+
+    private void onChunk(byte[] chunk) {
         if (chunk.length == 0) {
             complete = true;
             writer.finish();
+            return;
+        }
+        if (writtenBytes == 0) {
+            header = SnapshotHeader.decode(chunk); // The announcement's lacks the pieces.
+        }
+        writtenBytes += chunk.length;
+        if (writtenBytes > announcedBytes && !services.condition().hasDiskFor(chunk.length, 0, writer.backlogBytes())) {
+            refuseForLackOf("disk");
             return;
         }
         writer.write(chunk);
@@ -99,9 +160,7 @@ final class SnapshotDownload {
             // The same values can take more on this heap than on the sender's.
             if (reader.bytes() > Math.max(announcedBytes, group.stateBytes())
                     && services.memory().isOverfull()) {
-                reader = null;
-                fits = false;
-                warnOfSize();
+                refuseForLackOf("heap");
             }
         }
     }
@@ -110,14 +169,16 @@ final class SnapshotDownload {
     boolean isOver(Snapshots snapshots) {
         long now = services.clock().now();
         boolean backlogged = writer.backlogBytes() >= SnapshotJob.Save.BACKLOG_BYTES;
-        if (backlogged || complete || (!fits && now - begunAt < ASK_AGAIN_MILLIS)) {
+        if (backlogged || complete || !fits) {
             heardAt = now; // The sender is waiting for this node.
         }
         if (complete) {
             group.applySplitsOf(header.membership());
         }
         // An old snapshot that arrives after newer entries must not undo them.
-        if (!group.replica.wantsSnapshot(header.position()) || now - heardAt > SnapshotUpload.STALL_MILLIS) {
+        if (!group.replica.wantsSnapshot(header.position())
+                || now - heardAt > SnapshotUpload.STALL_MILLIS
+                || (!fits && now >= refusedUntil)) {
             cancel();
             return true;
         }
@@ -146,10 +207,16 @@ final class SnapshotDownload {
         return reader.finish();
     }
 
-    private void warnOfSize() {
+    private void refuseForLackOf(String resource) {
+        fits = false;
+        reader = null;
+        partial = null;
+        refusedUntil = services.clock().now() + ASK_AGAIN_MILLIS;
+        group.lackedRoom = resource;
         LOG.warn(
-                "Group {}: this node's heap has no room for its {} MiB, so it stays behind until data is deleted",
+                "Group {}: this node's {} has no room for its {} MiB, so it stays behind until data is deleted",
                 group.id,
+                resource,
                 announcedBytes >> 20);
     }
 

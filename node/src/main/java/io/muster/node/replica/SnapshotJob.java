@@ -13,7 +13,10 @@ abstract class SnapshotJob {
     private final GroupState.Snapshot snapshot;
     private boolean begun;
     private boolean drained;
+    private boolean spoilt;
     private long lastOldValueBytes;
+    private long steppedAt;
+    private boolean holdsThroughout;
 
     SnapshotJob(GroupReplica group) {
         this.group = group;
@@ -33,7 +36,45 @@ abstract class SnapshotJob {
     abstract boolean isOver();
 
     boolean canStep() {
-        return !drained && !state.isBusy() && hasRoom();
+        return !drained && !state.isBusy() && hasRoom() && !spoilt;
+    }
+
+    /** Whether a call has changed more than the snapshot could keep, so that it can never be finished. */
+    boolean isSpoilt() {
+        spoilt |= !drained && !state.isBusy() && snapshot().isSpoilt();
+        return spoilt;
+    }
+
+    /** Whether it is getting on, and so needed that its group's changes should wait for it. */
+    boolean isWorthHoldingFor(long now) {
+        return false;
+    }
+
+    final boolean isDiskTaking(long now) {
+        return hasRoom() || now - steppedAt <= SnapshotUpload.STALL_MILLIS;
+    }
+
+    final void holdGroup(boolean wanted) {
+        if (wanted && !drained) {
+            group.holder = this;
+        } else if (!holdsThroughout) {
+            releaseGroup();
+        }
+    }
+
+    final void holdGroupThroughout() {
+        holdsThroughout = true;
+        holdGroup(true);
+    }
+
+    final boolean holdsGroup() {
+        return equals(group.holder);
+    }
+
+    private void releaseGroup() {
+        if (holdsGroup()) {
+            group.holder = null;
+        }
     }
 
     boolean isDrained() {
@@ -52,11 +93,17 @@ abstract class SnapshotJob {
         return lastOldValueBytes;
     }
 
-    void step() {
+    void step(long now) {
+        if (isSpoilt()) {
+            return;
+        }
+        steppedAt = now;
         byte[] chunk = begun ? snapshot().nextChunk() : header.encode();
         begun = true;
         if (chunk == null) {
             drained = true;
+            group.needsHeldSnapshot &= !holdsThroughout;
+            releaseGroup();
             end(snapshot.digest());
         } else if (chunk.length > 0) {
             write(chunk);
@@ -66,6 +113,7 @@ abstract class SnapshotJob {
     void cancel() {
         if (!drained) {
             drained = true;
+            releaseGroup();
             snapshot().abandon();
         }
     }
@@ -106,15 +154,22 @@ abstract class SnapshotJob {
         static final long BACKLOG_BYTES = 4 << 20;
 
         private final Store.SnapshotWriter writer;
+        private final long stateBytes;
 
         Save(GroupReplica group, Store store) {
             super(group);
+            stateBytes = group.stateBytes();
             writer = store.beginSnapshot(group.id);
         }
 
         @Override
         boolean hasRoom() {
             return writer.backlogBytes() < BACKLOG_BYTES;
+        }
+
+        @Override
+        boolean isWorthHoldingFor(long now) {
+            return isDiskTaking(now);
         }
 
         @Override
@@ -132,7 +187,7 @@ abstract class SnapshotJob {
             if (!isDrained() || !writer.isFinished()) {
                 return false;
             }
-            group.adopt(writer, header.position().index());
+            group.adopt(writer, header.position().index(), stateBytes);
             return true;
         }
 

@@ -2,6 +2,7 @@ package io.muster.node.replica;
 
 import io.muster.node.env.Lane;
 import io.muster.node.link.Topic;
+import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayDeque;
@@ -9,15 +10,17 @@ import java.util.Queue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends a snapshot to a peer, no faster than the peer takes it. Any loss ends it, and the peer asks again. */
+/**
+ * Sends a snapshot to a peer, no faster than the peer takes it. An announcement goes first, and once that is taken, the
+ * chunks in slices, so that the peer hears something however slow the link. Any loss ends it, and the peer asks again.
+ */
 final class SnapshotUpload extends SnapshotJob {
     static final long STALL_MILLIS = 2000;
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
 
-    private static final int WINDOW_CHUNKS = 64;
-
-    /** A chunk holds whole values, so a few large ones fill the window too. */
+    private static final int SLICE_BYTES = 128 << 10;
+    private static final int WINDOW_SLICES = 64;
     private static final long WINDOW_BYTES = 4 << 20;
 
     /** Leaves most of a link and of the peer's disk to callers. */
@@ -32,10 +35,14 @@ final class SnapshotUpload extends SnapshotJob {
     private final long stateBytes;
     private final Queue<byte[]> unsent = new ArrayDeque<>();
 
-    /** For each chunk that has been sent and not taken, how much had been sent before it. */
+    /** For each slice that has been sent and not taken, how much had been sent before it. */
     private final LongArrayFIFOQueue untakenStarts = new LongArrayFIFOQueue();
 
     private long unsentBytes;
+
+    /** How much of the first unsent chunk has gone. */
+    private int sliceStart;
+
     private long readAheadBytes;
     private long heardAt;
     private long advancedAt;
@@ -54,13 +61,16 @@ final class SnapshotUpload extends SnapshotJob {
         stateBytes = group.stateBytes();
         this.lag = lag;
         lag.onSnapshotBegun(header.position().index(), stateBytes);
+        byte[] announcement = new SnapshotHeader(header.position(), header.membership()).encode();
+        unsent.add(announcement);
+        unsentBytes = announcement.length;
     }
 
     /** A peer that wants no more says that it has taken everything. */
-    void onAck(long chunks) {
+    void onAck(long slices) {
         heardAt = services.clock().now();
-        if (chunks > taken) {
-            taken = chunks;
+        if (slices > taken) {
+            taken = slices;
             advancedAt = heardAt;
             lag.onSnapshotAdvanced(ended && taken >= sent, heardAt);
         }
@@ -72,6 +82,11 @@ final class SnapshotUpload extends SnapshotJob {
     /** Whether the peer still answers but takes nothing, as when its disk hangs or its heap is too small. */
     boolean isStuck() {
         return services.clock().now() - advancedAt > STALL_MILLIS;
+    }
+
+    @Override
+    boolean isWorthHoldingFor(long now) {
+        return !isStuck();
     }
 
     @Override
@@ -123,35 +138,41 @@ final class SnapshotUpload extends SnapshotJob {
     }
 
     private boolean maySend() {
-        return sent - taken < WINDOW_CHUNKS
+        return sent - taken < (taken == 0 ? 1 : WINDOW_SLICES)
                 && (untakenStarts.isEmpty() || sentBytes - untakenStarts.firstLong() < WINDOW_BYTES)
                 && (hurried || sentBytes <= (services.clock().now() - startedAt + 20) * BYTES_PER_MILLI);
     }
 
     private void sendWhatFits() {
         while (!unsent.isEmpty() && maySend()) {
-            send(unsent.remove());
+            sendSliceOf(unsent.element());
         }
     }
 
-    private void send(byte[] chunk) {
+    private void sendSliceOf(byte[] chunk) {
+        int length = Math.min(SLICE_BYTES, chunk.length - sliceStart);
         ByteWriter out = sent == 0
                 ? services.peers()
                         .beginWithWatermarks(
                                 node,
                                 Lane.BULK,
                                 Topic.SNAPSHOT_CHUNK,
-                                SnapshotHeader.decode(chunk).membership().everyone())
+                                header.membership().everyone())
                 : services.peers().begin(node, Lane.BULK, Topic.SNAPSHOT_CHUNK);
         out.varint(group.id)
                 .varint(group.replica.term())
                 .i64(transfer)
                 .varint(stateBytes)
                 .varint(sent++)
-                .blob(chunk);
-        unsentBytes -= chunk.length;
+                .varint(chunk.length);
+        services.peers().writeBlob(new ByteReader(chunk, sliceStart, length));
         untakenStarts.enqueue(sentBytes);
-        sentBytes += chunk.length;
+        sentBytes += length;
+        sliceStart += length;
+        if (sliceStart == chunk.length) {
+            sliceStart = 0;
+            unsentBytes -= unsent.remove().length;
+        }
         if (chunk.length == 0) {
             ended = true;
             long millis = services.clock().now() - startedAt;

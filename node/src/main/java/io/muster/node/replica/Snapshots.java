@@ -2,8 +2,6 @@ package io.muster.node.replica;
 
 import io.muster.protocol.ByteReader;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +125,9 @@ final class Snapshots {
         long transfer = in.i64();
         long stateBytes = in.varint();
         long number = in.varint();
-        byte[] chunk = in.blob();
+        int chunkBytes = in.natural();
+        int length = in.natural();
+        ByteReader slice = new ByteReader(in.array(), in.skip(length), length);
         GroupReplica group = groups.find(id);
         if (group == null) {
             SnapshotDownload.acknowledge(services.peers(), from, id, transfer, SnapshotDownload.ALL_TAKEN);
@@ -136,19 +136,14 @@ final class Snapshots {
         group.replica.observeTerm(term);
         groups.activate(group);
         SnapshotDownload download = downloadOf(group);
-        if (number == 0
-                && chunk.length > 0
-                && (download == null || (download.transfer != transfer && !download.isComplete()))) {
-            var announcement =
-                    new SnapshotDownload.Announcement(from, transfer, SnapshotHeader.decode(chunk), stateBytes);
+        if (number == 0 && (download == null || (download.transfer != transfer && !download.isComplete()))) {
+            var announcement = new SnapshotDownload.Announcement(
+                    from, transfer, SnapshotHeader.decode(slice.raw(length)), stateBytes);
             cancelDownload(group);
-            long doubledBytes =
-                    downloads.stream().mapToLong(SnapshotDownload::doubledBytes).sum();
-            download = new SnapshotDownload(group, announcement, doubledBytes, services);
-            downloads.add(download);
-        }
-        if (download != null && download.transfer == transfer) {
-            download.onChunk(number, chunk);
+            downloads.add(new SnapshotDownload(group, announcement, downloads, services));
+        } else if (number > 0 && download != null && download.transfer == transfer) {
+            download.onSlice(number, chunkBytes, slice);
+            downloads.forEach(each -> each.onHeard(from));
         }
     }
 
@@ -212,7 +207,7 @@ final class Snapshots {
         if (jobs.removeIf(SnapshotJob::isOver)) {
             planSave();
         }
-        if (pressed || groups.throttle.waitsForSnapshots()) {
+        if (pressed || groups.throttle.waitsForSnapshots() || isAnyGroupHeld()) {
             return hurry();
         }
         long start = services.clock().nanos();
@@ -244,13 +239,13 @@ final class Snapshots {
     }
 
     private void step(SnapshotJob job) {
-        job.step();
+        job.step(services.clock().now());
         if (!(job instanceof SnapshotJob.Digest)) {
             advancingUntil = services.clock().now() + SnapshotUpload.STALL_MILLIS;
         }
     }
 
-    /** A snapshot keeps the old values of what calls change before it is written. Giving one up is the last resort. */
+    /** A snapshot keeps the old values of what calls change before it is written. At the bound, its group's changes wait for it, unless it is not getting on: a second try would only meet the same. */
     private void limitKeptBytes() {
         long spare = services.memory().spareBytes();
         long kept = jobs.stream().mapToLong(SnapshotJob::keptBytes).sum();
@@ -260,13 +255,32 @@ final class Snapshots {
                         && !(job instanceof SnapshotUpload upload && upload.isStuck()))
                 .mapToLong(SnapshotJob::oldValueBytes)
                 .sum();
-        if (kept > Math.max(2 * spare, leastKeptBytes())) {
-            SnapshotJob costliest = Collections.max(jobs, Comparator.comparingLong(SnapshotJob::keptBytes));
-            LOG.warn(
-                    "Group {}: giving up a snapshot, because calls change the data faster than it is written",
-                    costliest.group.id);
-            cancel(costliest);
+        boolean overfull = kept > Math.max(2 * spare, leastKeptBytes());
+        long averageKept = kept / Math.max(1, jobs.size());
+        long now = services.clock().now();
+        for (SnapshotJob job : List.copyOf(jobs)) {
+            boolean tooCostly = overfull && job.keptBytes() >= averageKept;
+            if (job.isSpoilt()) {
+                job.group.needsHeldSnapshot |= !(job instanceof SnapshotJob.Digest);
+                cancel(job);
+            } else if (job.isWorthHoldingFor(now)) {
+                job.holdGroup(overfull && job.oldValueBytes() > 0);
+            } else if (tooCostly || job.holdsGroup()) {
+                LOG.warn(
+                        "Group {}: giving up a snapshot that keeps too many old values and is not worth waiting for",
+                        job.group.id);
+                cancel(job);
+            }
         }
+    }
+
+    private boolean isAnyGroupHeld() {
+        for (SnapshotJob job : jobs) {
+            if (job.holdsGroup()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean isAnyJobAwaited() {
@@ -300,7 +314,7 @@ final class Snapshots {
 
     /** A slow peer must not keep the log from being freed. Starting again is the last resort: it might never finish. */
     private void makeWayForSave(SnapshotUpload upload) {
-        if (groups.throttle.waitsForSnapshots()) {
+        if (groups.throttle.waitsForSnapshots() || upload.holdsGroup()) {
             upload.hurry();
         }
         upload.readAhead(
@@ -315,7 +329,11 @@ final class Snapshots {
 
     void start(GroupReplica group, Supplier<SnapshotJob> job) {
         cancel(jobOf(group));
-        jobs.add(job.get());
+        SnapshotJob begun = job.get();
+        if (group.needsHeldSnapshot && begun.isWorthHoldingFor(services.clock().now())) {
+            begun.holdGroupThroughout();
+        }
+        jobs.add(begun);
     }
 
     private void cancel(@Nullable SnapshotJob job) {

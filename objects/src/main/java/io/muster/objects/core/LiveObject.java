@@ -100,6 +100,11 @@ public interface LiveObject {
             return -1;
         }
 
+        /** Whether it has let go of what it had yet to write, since one call changed more than there was room to keep. */
+        default boolean isSpoilt() {
+            return false;
+        }
+
         /** No more parts will be asked for, though some are left. */
         default void abandon() {}
     }

@@ -50,6 +50,7 @@ final class FinishedRounds {
     private long keptFrom = NOT_SET;
     private long dataBytes;
     private long heapBytes;
+    private long forgottenBytes;
 
     @Nullable
     Round get(long number) {
@@ -66,6 +67,11 @@ final class FinishedRounds {
 
     long bytes() {
         return heapBytes;
+    }
+
+    /** The heap of all the rounds that it has ever let go. */
+    long forgottenBytes() {
+        return forgottenBytes;
     }
 
     void add(Round round) {
@@ -86,6 +92,7 @@ final class FinishedRounds {
             Round oldest = rounds.pollFirstEntry().getValue();
             dataBytes -= oldest.dataBytes();
             heapBytes -= oldest.heapBytes();
+            forgottenBytes += oldest.heapBytes();
             forgottenBelow = Math.max(forgottenBelow, oldest.number + 1);
         }
     }

@@ -350,7 +350,7 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
 
     @Override
     public Saved save() {
-        RoundsSnapshot snapshot = new RoundsSnapshot();
+        RoundsSnapshot snapshot = new RoundsSnapshot(finished, openBytes + waiterBytes());
         ByteWriter progress = new ByteWriter().varint(finished.forgottenBelow());
         snapshot.records().add(RoundsSnapshot.PROGRESS, progress.text(abortMessage == null ? "" : abortMessage));
         finished.save(snapshot.records());

@@ -26,7 +26,24 @@ final class RoundsSnapshot implements LiveObject.Saved {
 
     private final Deque<Sum> sums = new ArrayDeque<>();
     private final RecordRuns records = new RecordRuns();
+    private final FinishedRounds finished;
+    private final long finishedBytes;
+    private final long forgottenBefore;
+    private final long copiedBytes;
     private int nextPiece;
+
+    /** Finished rounds are shared until they are forgotten. What is still open may be copied. */
+    RoundsSnapshot(FinishedRounds finished, long copiedBytes) {
+        this.finished = finished;
+        this.copiedBytes = copiedBytes;
+        finishedBytes = finished.bytes();
+        forgottenBefore = finished.forgottenBytes();
+    }
+
+    @Override
+    public long keptBytes() {
+        return copiedBytes + Math.min(finishedBytes, finished.forgottenBytes() - forgottenBefore);
+    }
 
     RecordRuns records() {
         return records;

@@ -110,6 +110,9 @@ public interface GroupState {
         /** An estimate of the heap that it keeps alive beside the state, because calls have changed what it has yet to write. */
         long keptBytes();
 
+        /** Whether one call has changed more than could be kept. It must then be abandoned, so ask before each chunk. */
+        boolean isSpoilt();
+
         /** Closes the snapshot early. */
         void abandon();
     }

@@ -8,6 +8,9 @@ public interface StateView {
     /** Group time until {@link GroupState#advance} has work to do, or {@link Long#MAX_VALUE}. In constant time. */
     long millisUntilDue();
 
+    /** The same for limits, leases and timers alone, which callers can see run out. It looks at every namespace. */
+    long millisUntilAlarm();
+
     /**
      * For the primary, every {@code WaitLeases.RENEW_EVERY_MILLIS}: the arguments of the {@code WaitLeases.LAPSE_METHOD} calls
      * that it should log.

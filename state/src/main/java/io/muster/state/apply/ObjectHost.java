@@ -251,7 +251,7 @@ public final class ObjectHost implements Invocation {
         if (rules().retiresNumbers()) {
             clocks.retire(target.live.highestNumber());
         }
-        snapshots.onRemoved(target.weight);
+        snapshots.onRemoved(target);
         in.objects.remove(targetKey, target);
         letGo();
     }

@@ -6,6 +6,7 @@ import io.muster.state.api.Reminder;
 import io.muster.state.api.ResultHolder;
 import io.muster.state.api.RoundSummary;
 import io.muster.state.api.StateView;
+import io.muster.state.core.GroupClocks;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;
@@ -24,6 +25,18 @@ record StateReport(
         }
         NamespaceState due = namespaces.nextDue();
         return due == null ? Long.MAX_VALUE : Math.max(0, due.scheduledAt - namespaces.clocks.now);
+    }
+
+    @Override
+    public long millisUntilAlarm() {
+        if (gate.isClosed()) {
+            return millisUntilDue();
+        }
+        long earliest = GroupClocks.NEVER;
+        for (NamespaceState space : namespaces.all()) {
+            earliest = Math.min(earliest, space.nextAlarmAt());
+        }
+        return earliest == GroupClocks.NEVER ? Long.MAX_VALUE : Math.max(0, earliest - namespaces.clocks.now);
     }
 
     @Override

@@ -104,7 +104,7 @@ public final class GroupNamespaces {
         quotaSteps.remove(generation);
         NamespaceState space = byGeneration.remove(generation);
         if (space != null) {
-            snapshots.onRemoved(space.countedBytes);
+            snapshots.onDropped(generation, space.countedBytes);
             count(space, 0, 0, 0);
             schedule.remove(space);
             byte[] result = wasDropped(generation);

@@ -78,10 +78,12 @@ public final class NamespaceState {
 
     /** The group time of its next alarm or review. Time stands still in a sealed namespace. */
     public long dueAt() {
+        return sealed ? GroupClocks.NEVER : Math.min(nextAlarmAt(), clients.nextReview());
+    }
+
+    public long nextAlarmAt() {
         Alarm alarm = room.earliest();
-        return sealed
-                ? GroupClocks.NEVER
-                : Math.min(alarm == null ? GroupClocks.NEVER : alarm.time, clients.nextReview());
+        return sealed || alarm == null ? GroupClocks.NEVER : alarm.time;
     }
 
     void splitOff(int firstSlot, NamespaceState upper) {

@@ -13,7 +13,13 @@ import io.muster.state.table.KeyTable;
 import io.muster.state.table.SavedItem;
 import io.muster.state.table.SharedResult;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +32,29 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     /** Bounds a chunk's time when most items are passed over. */
     private static final int MAX_STEPS_PER_CHUNK = 2048;
 
-    /** What a smaller item keeps alive is guessed once, as asking millions of them would take too long. */
-    private static final int ASKED_FROM_BYTES = 64 << 10;
+    /** About what a saved item takes before it keeps anything. */
+    private static final int SAVED_ITEM_BYTES = 256;
 
-    private record Saved(SavedItem item, long guessedBytes, boolean asked) {
+    /** An item that is yet to be written. */
+    private static final class Saved {
+        final Item live;
+        final SavedItem item;
+        final long weight;
+        long countedBytes;
+        boolean stale;
+        boolean removed;
+
+        Saved(Item live, long namespace) {
+            this.live = live;
+            weight = live.weight;
+            item = live.save(namespace);
+        }
+
         long keptBytes() {
-            return asked ? item.keptBytes() : guessedBytes;
+            long kept = item.keptBytes();
+            return SAVED_ITEM_BYTES
+                    + Math.max(0, kept)
+                    + (removed ? Math.max(weight, live.weight) : kept < 0 ? weight : 0);
         }
     }
 
@@ -43,12 +66,18 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private final Queue<Table> tables = new ArrayDeque<>();
     private final Queue<Item> reached = new ArrayDeque<>();
     private final Queue<Saved> saved = new ArrayDeque<>();
-    private final Queue<SavedItem> asked = new ArrayDeque<>();
-    private long guessedBytes;
 
-    /** The item that the walk is writing, until a call changes it. It shares all that it holds with the state. */
-    private @Nullable Item unchanged;
+    /** Those of them that calls have changed. Until then an item shares all that it holds with the state. */
+    private final Map<Item, Saved> changed = new IdentityHashMap<>();
 
+    /** Those that have changed since they were last asked what they keep. */
+    private final List<Saved> stale = new ArrayList<>();
+
+    /** For each namespace that the walk has yet to leave, what it held if it has been dropped. */
+    private final NavigableMap<Long, Long> droppedBytes = new TreeMap<>();
+
+    private long keptBytes;
+    private boolean spoilt;
     private long cursor;
     private long reachedNamespace;
     private int chunks;
@@ -78,6 +107,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         }
         digest = Hashes.of(out.array(), 0, out.size());
         for (NamespaceState space : namespaces.all()) {
+            droppedBytes.put(space.generation, 0L);
             tables.add(new Table(space.generation, space.objects));
             tables.add(new Table(space.generation, space.clients.table));
         }
@@ -85,40 +115,70 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
 
     @Override
     public void beforeChange(long namespace, Item item) {
-        if (item.equals(unchanged)) {
-            unchanged = null;
+        Saved copy = save(namespace, item);
+        Saved first = saved.peek();
+        if (copy == null && first != null) {
+            copy = first.live.equals(item) ? first : changed.get(item);
         }
-        save(namespace, item);
+        if (copy != null && !copy.stale) {
+            changed.put(item, copy);
+            copy.stale = true;
+            stale.add(copy);
+        }
     }
 
-    private void save(long namespace, Item item) {
-        if (item.savedIn != number && !written) {
-            item.savedIn = number;
-            SavedItem copy = item.save(namespace);
-            long kept = copy.keptBytes();
-            boolean isAsked = kept >= 0 && item.weight >= ASKED_FROM_BYTES;
-            long guess = isAsked ? 0 : Math.max(kept, item.weight);
-            saved.add(new Saved(copy, guess, isAsked));
-            guessedBytes += guess;
-            if (isAsked) {
-                asked.add(copy);
-            }
+    private @Nullable Saved save(long namespace, Item item) {
+        if (item.savedIn == number || written) {
+            return null;
+        }
+        item.savedIn = number;
+        Saved copy = new Saved(item, namespace);
+        saved.add(copy);
+        return copy;
+    }
+
+    @Override
+    public void onRemoved(Item item) {
+        Saved copy = changed.get(item);
+        if (copy != null) {
+            copy.removed = true;
         }
     }
 
     @Override
-    public void onRemoved(long bytes) {
-        guessedBytes += bytes;
+    public void onDropped(long namespace, long bytes) {
+        if (droppedBytes.replace(namespace, bytes) != null) {
+            keptBytes += bytes;
+        }
     }
 
     @Override
     public long keptBytes() {
-        if (closed) {
-            return 0;
+        askChanged();
+        return closed ? 0 : keptBytes;
+    }
+
+    @Override
+    public boolean isSpoilt() {
+        askChanged();
+        return spoilt;
+    }
+
+    private void askChanged() {
+        stale.forEach(this::ask);
+        stale.clear();
+        Saved first = saved.peek();
+        if (first != null && first.countedBytes > 0) {
+            ask(first); // It keeps less as it is written.
         }
-        long kept =
-                guessedBytes + asked.stream().mapToLong(SavedItem::keptBytes).sum();
-        return unchanged == null ? kept : kept - saved.element().keptBytes();
+    }
+
+    private void ask(Saved copy) {
+        long kept = copy.keptBytes();
+        keptBytes += kept - copy.countedBytes;
+        copy.countedBytes = kept;
+        copy.stale = false;
+        spoilt |= copy.item.isSpoilt();
     }
 
     @Override
@@ -138,7 +198,8 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             abandon();
             return null;
         }
-        invariant(!closed, "an abandoned snapshot is not read");
+        askChanged();
+        invariant(!closed && !spoilt, "an abandoned or spoilt snapshot is not read");
         for (int steps = 0;
                 steps < MAX_STEPS_PER_CHUNK && out.size() < SnapshotFormat.CHUNK_BYTES && !written;
                 steps++) {
@@ -161,8 +222,8 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
             closed = true;
             saved.forEach(each -> each.item.abandon());
             saved.clear();
-            unchanged = null;
-            asked.clear();
+            changed.clear();
+            stale.clear();
             reached.clear();
             tables.clear();
             snapshots.closed();
@@ -176,9 +237,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
                 finish(saved.remove());
             }
         } else if (!reached.isEmpty()) {
-            Item item = reached.remove();
-            save(reachedNamespace, item);
-            unchanged = saved.isEmpty() ? null : item;
+            save(reachedNamespace, reached.remove());
         } else if (!tables.isEmpty()) {
             reachNextSegment(tables.element());
         } else {
@@ -188,16 +247,18 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     }
 
     private void finish(Saved done) {
-        unchanged = null;
         digest += done.item.digest();
-        guessedBytes -= done.guessedBytes;
-        if (done.asked) {
-            asked.remove();
+        if (done.countedBytes > 0) {
+            keptBytes -= done.countedBytes;
+            changed.remove(done.live);
         }
     }
 
     private void reachNextSegment(Table table) {
         reachedNamespace = table.namespace;
+        while (droppedBytes.firstKey() < reachedNamespace) {
+            keptBytes -= droppedBytes.pollFirstEntry().getValue();
+        }
         cursor = table.items.visitSegment(cursor, (item, key) -> reached.add(item));
         if (cursor == KeyTable.END) {
             tables.remove();

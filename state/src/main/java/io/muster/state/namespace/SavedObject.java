@@ -69,6 +69,11 @@ final class SavedObject implements SavedItem {
     }
 
     @Override
+    public boolean isSpoilt() {
+        return state.isSpoilt();
+    }
+
+    @Override
     public void abandon() {
         if (hasParts) {
             state.abandon();

@@ -38,9 +38,15 @@ public final class ResultPool {
     private @Nullable SharedResult last;
 
     private long bytes;
+    private long releasedBytes;
 
     long bytes() {
         return bytes;
+    }
+
+    /** Of all the results that it has ever let go. */
+    long releasedBytes() {
+        return releasedBytes;
     }
 
     public SharedResult get(long handle) {
@@ -142,6 +148,7 @@ public final class ResultPool {
 
     private void remove(SharedResult shared) {
         bytes -= footprint(shared);
+        releasedBytes += footprint(shared);
         for (SharedResult next = byHash.remove(shared.hash); next != null; ) {
             SharedResult other = next;
             next = other.sameHash;

@@ -21,6 +21,8 @@ final class SavedClient implements SavedItem {
     private long headHash;
     private long digest;
     private long resultBytes;
+    private final ResultPool pool;
+    private final long releasedBefore;
 
     SavedClient(long namespace, Client client) {
         ByteWriter out = new ByteWriter().u8(SnapshotFormat.CLIENT).varint(namespace);
@@ -28,6 +30,8 @@ final class SavedClient implements SavedItem {
         out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
         head = out.toArray();
         cells = client.copyRecords();
+        pool = client.results;
+        releasedBefore = pool.releasedBytes();
         for (int from = 0; from < cells.length; from += CallRecord.CELLS) {
             record.readFrom(cells, from);
             if (record.form == CallRecord.SHARED) {
@@ -54,7 +58,7 @@ final class SavedClient implements SavedItem {
 
     @Override
     public long keptBytes() {
-        return (long) Long.BYTES * cells.length + resultBytes;
+        return (long) Long.BYTES * cells.length + Math.min(resultBytes, pool.releasedBytes() - releasedBefore);
     }
 
     @Override

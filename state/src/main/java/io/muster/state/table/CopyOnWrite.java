@@ -16,8 +16,9 @@ public final class CopyOnWrite {
     public interface Open {
         void beforeChange(long namespace, Item item);
 
-        /** So many bytes have left the state, and may have yet to be written. */
-        void onRemoved(long bytes);
+        void onRemoved(Item item);
+
+        void onDropped(long namespace, long bytes);
     }
 
     public <T extends Open> T open(IntFunction<T> withNumber) {
@@ -54,10 +55,16 @@ public final class CopyOnWrite {
         return changes;
     }
 
-    /** Goes with the removal of a whole object or namespace. */
-    public void onRemoved(long bytes) {
+    /** Follows {@link #beforeChange} if the change is the removal of a whole object. */
+    public void onRemoved(Item item) {
         if (open != null) {
-            open.onRemoved(bytes);
+            open.onRemoved(item);
+        }
+    }
+
+    public void onDropped(long namespace, long bytes) {
+        if (open != null) {
+            open.onDropped(namespace, bytes);
         }
     }
 

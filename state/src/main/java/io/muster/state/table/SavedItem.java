@@ -20,5 +20,10 @@ public interface SavedItem {
         return -1;
     }
 
+    /** Whether it has let go of what it had yet to write, since one call changed more than there was room to keep. */
+    default boolean isSpoilt() {
+        return false;
+    }
+
     default void abandon() {}
 }

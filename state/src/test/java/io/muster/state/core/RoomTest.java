@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -128,6 +129,54 @@ class RoomTest {
         while (snapshot.nextChunk() != null) {
             assertThat(snapshot.keptBytes()).isZero();
         }
+    }
+
+    @Test
+    void aSnapshotCountsAllThatPassesThroughASmallQueue() {
+        group.send(generated(1, 1).call("queue", "q", "put", 1));
+        GroupState.Snapshot snapshot = group.state.freeze();
+        for (int i = 1; i <= 20; i++) {
+            group.send(generated(2, i).call("queue", "q", "put", new byte[100_000]));
+            group.send(generated(3, i).call("queue", "q", "take"));
+        }
+        assertThat(snapshot.keptBytes()).isGreaterThan(1_900_000L);
+    }
+
+    @Test
+    void aSnapshotDoesNotCountWhatItSharesWithAChangedAllreduceOrClient() {
+        group.send(generated(1, 1).call("allreduce", "rounds", "keep-from", 0));
+        for (int i = 1; i <= 8; i++) {
+            group.send(generated(2, i)
+                    .call(
+                            "allreduce",
+                            "rounds",
+                            "contribute",
+                            1,
+                            0,
+                            i - 1,
+                            "sum",
+                            new SplittableRandom(i).longs(MIB / Long.BYTES).toArray()));
+            group.send(generated(3, i).call("value", "v", "set", new byte[MIB + i]));
+            group.send(named("reader", i).call("value", "v", "get"));
+        }
+        GroupState.Snapshot snapshot = group.state.freeze();
+        group.send(generated(2, 9).call("allreduce", "rounds", "contribute", 1, 0, 8, "sum", ONE_MIB));
+        group.send(named("reader", 9).call("counter", "c", "add", 1));
+        assertThat(snapshot.keptBytes()).isLessThan(MIB);
+
+        group.send(generated(1, 2).call("allreduce", "rounds", "keep-from", 8));
+        assertThat(snapshot.keptBytes()).isGreaterThan(7 * MIB);
+    }
+
+    @Test
+    void aDeletedObjectIsKeptOnlyIfTheSnapshotHasYetToWriteIt() {
+        group.send(generated(1, 1).call("map", "old", "set", "k", new byte[MIB]));
+        GroupState.Snapshot snapshot = group.state.freeze();
+        group.send(generated(1, 2).call("map", "new", "set", "k", new byte[MIB]));
+        group.send(generated(1, 3).call("map", "new", "delete"));
+        assertThat(snapshot.keptBytes()).isLessThan(MIB / 2);
+        group.send(generated(1, 4).call("map", "old", "delete"));
+        assertThat(snapshot.keptBytes()).isGreaterThan(MIB);
     }
 
     @Test

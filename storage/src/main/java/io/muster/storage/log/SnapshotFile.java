@@ -13,6 +13,8 @@ import io.muster.storage.disk.FrameWriter;
 import io.muster.storage.disk.FreeSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ final class SnapshotFile implements Store.SnapshotWriter {
     private final long salt;
 
     private final AtomicLong backlogBytes = new AtomicLong();
+
+    /** Not held by the writer's tasks, since a disk that hangs would then keep those of every abandoned snapshot. */
+    private final Queue<byte[]> backlog = new ConcurrentLinkedQueue<>();
 
     // Changed only by the calling thread.
     private volatile Stage stage = Stage.WRITING;
@@ -67,11 +72,13 @@ final class SnapshotFile implements Store.SnapshotWriter {
     public void write(byte[] chunk) {
         invariant(stage == Stage.WRITING, "a snapshot is written only until it is finished or abandoned");
         backlogBytes.addAndGet(chunk.length);
+        backlog.add(chunk);
         workers.inBackground(() -> {
-            if (stage != Stage.ABANDONED) {
-                writeChunk(chunk);
+            byte[] next = backlog.poll();
+            if (next != null) {
+                writeChunk(next);
+                backlogBytes.addAndGet(-next.length);
             }
-            backlogBytes.addAndGet(-chunk.length);
             workers.onCaller(() -> {}); // Wakes the caller, which may be waiting for room.
         });
     }
@@ -137,6 +144,9 @@ final class SnapshotFile implements Store.SnapshotWriter {
     public void abandon() {
         invariant(stage != Stage.ADOPTED, "an adopted snapshot is not abandoned");
         stage = Stage.ABANDONED;
+        for (byte[] chunk = backlog.poll(); chunk != null; chunk = backlog.poll()) {
+            backlogBytes.addAndGet(-chunk.length);
+        }
         workers.inBackground(() -> {
             if (file != null) {
                 file.close();

@@ -139,6 +139,22 @@ public final class Setup {
         return node(usual -> usual.withStateBytes(bytes));
     }
 
+    public Setup diskReserveBytes(long bytes) {
+        node = new NodeSettings(
+                node.timing(),
+                node.stateBytes(),
+                node.keptLogBytes(),
+                node.queuedBytes(),
+                node.deferredEntryBytes(),
+                node.snapshotAfterBytes(),
+                bytes,
+                node.auditMillis(),
+                node.forgetAfterMillis(),
+                node.junctions(),
+                node.housekeeping());
+        return this;
+    }
+
     public Setup usualStateBytes() {
         return stateBytes(NodeSettings.defaults(MEMORY_BYTES).stateBytes());
     }

@@ -27,6 +27,7 @@ public final class SimulatedNetwork {
     private final List<Cut> cuts = new ArrayList<>();
     private final Long2LongMap lastArrivalByLane = new Long2LongOpenHashMap();
     private Weather weather = Weather.FAIR;
+    private long bulkNanosPerByte;
 
     /** The chances that a packet is lost, that it breaks its link, that it comes twice and that it comes late. */
     public record Weather(double loss, double breakage, double repetition, double lateness) {
@@ -66,6 +67,11 @@ public final class SimulatedNetwork {
 
     public void setWeather(Weather weather) {
         this.weather = weather;
+    }
+
+    /** From now on, each bulk lane carries only so much. */
+    public void limitBulk(long bytesPerSecond) {
+        bulkNanosPerByte = SECOND / bytesPerSecond;
     }
 
     public Cut drop(Predicate<Packet> stops) {
@@ -130,6 +136,7 @@ public final class SimulatedNetwork {
             case BULK -> 2;
         };
         long arrival = Math.max(world.now() + delay(), lastArrivalByLane.get(lane));
+        arrival += packet.lane == Lane.BULK && packet.bytes != null ? packet.bytes.length * bulkNanosPerByte : 0;
         lastArrivalByLane.put(lane, arrival);
         world.at(arrival, () -> arrive(packet));
     }

@@ -222,6 +222,11 @@ final class WatchedStates implements GroupState.Factory {
                 }
 
                 @Override
+                public boolean isSpoilt() {
+                    return snapshot.isSpoilt();
+                }
+
+                @Override
                 public void abandon() {
                     snapshotOpen = false;
                     snapshot.abandon();
