@@ -363,6 +363,7 @@ public final class Node {
                 groups.digestMismatches(),
                 outside.store().outvotedCopies(),
                 epochs.unreachedPartners(),
+                groups.absences(),
                 Objects.requireNonNullElse(outside.states().codeOutage(), ""));
     }
 

@@ -1,5 +1,7 @@
 package io.muster.storage;
 
+import io.muster.storage.disk.Disk;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.function.Consumer;
@@ -78,6 +80,11 @@ public interface Store {
 
     /** Free space on the disk, as of a recent look. */
     long freeBytes();
+
+    /** See {@link Disk#startNote}. Unlike all else here, a write to it may wait for the disk. */
+    default ByteBuffer startNote() {
+        return ByteBuffer.allocate(Disk.START_NOTE_BYTES);
+    }
 
     /** Writes one snapshot in the background. */
     interface SnapshotWriter {

@@ -30,6 +30,8 @@ import picocli.CommandLine.Option;
 public final class StatusCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final int WARNINGS_SHOWN = 12;
+    private static final String LEFT_OUT =
+            "Nodes have started without it, and have kept its files. The warnings above say what to do.";
 
     @Option(names = "--json", description = "Prints one JSON object.")
     private boolean json;
@@ -99,8 +101,15 @@ public final class StatusCommand implements Callable<Integer> {
                 Stream.concat(strangers.stream(), health.problems().stream()).toList(),
                 NodeStatus.warningsOf(view.statuses().values()),
                 health.stuckGroups().stream()
-                        .map(stuck -> new Stuck(stuck.group(), view.addressesOf(stuck.waitingFor()), stuck.advice()))
+                        .map(stuck -> new Stuck(
+                                stuck.group(),
+                                view.addressesOf(stuck.waitingFor()),
+                                isLeftOut(view, stuck.group()) ? LEFT_OUT : stuck.advice()))
                         .toList());
+    }
+
+    private static boolean isLeftOut(ClusterView view, int group) {
+        return view.statuses().values().stream().anyMatch(status -> status.leavesOut(group));
     }
 
     private static NodeRow row(ClusterHealth.NodeSummary node, @Nullable NodeStatus status) {

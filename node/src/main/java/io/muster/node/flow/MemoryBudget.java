@@ -31,7 +31,12 @@ public final class MemoryBudget {
 
     /** What the node could still take from its peers without danger. */
     public long bearableBytes() {
-        return (long) (dataLimit * MOST_LIMITS) - stateBytes;
+        return mostBytes() - stateBytes;
+    }
+
+    /** The most that it ever takes. */
+    public long mostBytes() {
+        return (long) (dataLimit * MOST_LIMITS);
     }
 
     public boolean isOverfull() {

@@ -45,6 +45,10 @@ public final class NodeCondition {
         stopping = true;
     }
 
+    public boolean isStopping() {
+        return stopping;
+    }
+
     public void setCatchingUp(boolean value) {
         catchingUp = value;
     }

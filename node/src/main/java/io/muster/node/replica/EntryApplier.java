@@ -23,6 +23,8 @@ final class EntryApplier {
     /** A few bytes of sparse vectors can ask for so much room, which is slow to fill. They ask before they run. */
     private static final long SLOW_GROWTH_BYTES = 32 << 20;
 
+    private static final int NO_STEP = -1;
+
     final Pieces pieces = new Pieces();
 
     /** Of the last entry that has been applied, or left to the other thread. */
@@ -37,6 +39,11 @@ final class EntryApplier {
     private final SplitEntries splits;
     private long unnoticedBytes;
 
+    /** The entries that the start found may be what ended the last run, so each is noted in {@link FailedStarts}. */
+    private long watchedIndex;
+
+    private int watchedStep = NO_STEP;
+
     /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
     private boolean wentAside;
 
@@ -46,6 +53,10 @@ final class EntryApplier {
         this.group = group;
         this.index = index;
         splits = new SplitEntries(services, groups, group);
+    }
+
+    void watchThrough(long lastIndex) {
+        watchedIndex = lastIndex;
     }
 
     boolean wentAside() {
@@ -59,6 +70,7 @@ final class EntryApplier {
         }
         wentAside = false;
         group.state();
+        endWatchedStep();
         return true;
     }
 
@@ -81,9 +93,14 @@ final class EntryApplier {
     /** Unless it is to apply everything, it stops at a slow entry. */
     private void applyCommitted(long maxBytes) {
         for (long bytes = 0; index < group.replica.commit() && bytes < maxBytes; ) {
-            if (maxBytes != Long.MAX_VALUE && wentAside) {
+            if (maxBytes != Long.MAX_VALUE && (wentAside || groups.leftOut.needsRoom())) {
                 return;
             }
+            endWatchedStep();
+            if (index < watchedIndex) {
+                watchedStep = groups.leftOut.starts.begin(group.id, index + 1);
+            }
+            group.lackedRoom = null;
             Entry entry = group.replica.log().entryAt(++index);
             bytes += entry.bytes().length;
             unnoticedBytes += entry.bytes().length;
@@ -99,6 +116,19 @@ final class EntryApplier {
                 default ->
                     invariant(entry.kind() < Entry.FIRST_COMMAND, "the entry's kind is known", entry.kind(), index);
             }
+            if (!wentAside) {
+                endWatchedStep();
+            }
+        }
+    }
+
+    /** It waits for the entry, if that was left to the other thread. */
+    void endWatchedStep() {
+        if (watchedStep != NO_STEP) {
+            group.state();
+            groups.leftOut.starts.end(watchedStep);
+            watchedStep = NO_STEP;
+            groups.leftOut.count(group);
         }
     }
 

@@ -62,6 +62,10 @@ final class GroupHost implements ReplicaHost {
         return out;
     }
 
+    GroupRecord record() {
+        return record;
+    }
+
     GroupRecord.Base base() {
         return record.base();
     }

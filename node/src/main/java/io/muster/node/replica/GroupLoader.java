@@ -1,6 +1,7 @@
 package io.muster.node.replica;
 
 import io.muster.node.identity.GroupRecord;
+import io.muster.node.status.Absence;
 import io.muster.replication.Entry;
 import io.muster.replication.HardState;
 import io.muster.replication.Log;
@@ -70,6 +71,13 @@ final class GroupLoader {
             records.replaceAll((_, record) -> record.with(record.hardState().damaged()));
             records.forEach((id, record) -> services.store().saveRecord(id, record.encode()));
         }
+        records.forEach((id, record) -> {
+            boolean hasData = record.base() != GroupRecord.Base.NONE && record.base() != GroupRecord.Base.REMOVED;
+            if (hasData && groups.leftOut.starts.isFatal(id)) {
+                unloaded.remove(id);
+                groups.leftOut.add(id, record, Absence.Cause.FATAL_STEP);
+            }
+        });
         contents.readEntries(this::replay);
         while (!unloaded.isEmpty()) { // In rising order, which puts parents before their children.
             load(unloaded.first(), null);
@@ -100,7 +108,7 @@ final class GroupLoader {
             load(id, entry);
         }
         GroupReplica group = replaying.get(id);
-        if (group == null) {
+        if (group == null || group.retired) {
             if (toErase.remove(id)) {
                 services.store().erase(id);
             }
@@ -108,7 +116,9 @@ final class GroupLoader {
         }
         group.replica.restore(
                 new Entry(entry.term(), entry.bytes()), recordOf(id).hardState().commit());
+        group.applier.watchThrough(entry.index());
         group.applier.applyAll();
+        groups.leftOut.makeRoom(0);
         untrimmedBytes += entry.bytes().length;
         if (untrimmedBytes >= TRIM_EVERY_BYTES) {
             untrimmedBytes = 0;
@@ -129,6 +139,15 @@ final class GroupLoader {
         boolean empty = record.base() == GroupRecord.Base.NONE;
         boolean hasSnapshot = !empty && hasSnapshot(id);
         Start start = hasSnapshot ? readSnapshot(id) : startWithoutSnapshot(id, record);
+        if (start == null
+                && !hasSnapshot
+                && record.base() == GroupRecord.Base.SPLIT
+                && groups.leftOut.hasAnyBefore(id)) {
+            groups.leftOut.add(id, record, Absence.Cause.PARENT_LEFT_OUT);
+        }
+        if (groups.leftOut.contains(id)) {
+            return;
+        }
         if (start == null
                 || (first != null && first.index() != start.header().position().index() + 1)) {
             if (!empty) {
@@ -151,6 +170,7 @@ final class GroupLoader {
             start.parent().dependants.add(group);
         }
         replaying.put(id, group);
+        groups.leftOut.count(group);
     }
 
     /** A snapshot goes at once, and entries if any turn up. */
@@ -183,10 +203,35 @@ final class GroupLoader {
     }
 
     private @Nullable Start readSnapshot(int id) {
-        SnapshotReader reader = new SnapshotReader(services.states());
-        if (contents.readSnapshot(id, reader::add) != Store.SnapshotCondition.WHOLE) {
-            return null;
+        Reading reading = new Reading(id);
+        boolean whole = contents.readSnapshot(id, reading::add) == Store.SnapshotCondition.WHOLE;
+        return whole && reading.reader != null
+                ? new Start(reading.reader.header(), reading.reader.finish(), null)
+                : null;
+    }
+
+    /** One snapshot, which is given up if the heap has no room for it. */
+    private final class Reading {
+        private final int id;
+        private @Nullable SnapshotReader reader = new SnapshotReader(services.states());
+        private long chunks;
+
+        Reading(int id) {
+            this.id = id;
         }
-        return new Start(reader.header(), reader.finish(), null);
+
+        void add(byte[] chunk) {
+            if (reader == null) {
+                return;
+            }
+            chunks++;
+            int step = groups.leftOut.starts.begin(id, -chunks);
+            reader.add(chunk);
+            groups.leftOut.starts.end(step);
+            if (!groups.leftOut.makeRoom(reader.bytes())) {
+                reader = null;
+                groups.leftOut.add(id, recordOf(id), Absence.Cause.TOO_MUCH_DATA);
+            }
+        }
     }
 }

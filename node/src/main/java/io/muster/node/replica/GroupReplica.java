@@ -8,6 +8,7 @@ import io.muster.node.flow.RoomOffer;
 import io.muster.node.flow.RoomReport;
 import io.muster.node.flow.SplitRoom;
 import io.muster.node.identity.GroupRecord;
+import io.muster.node.status.Absence;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.replication.HardState;
@@ -50,9 +51,14 @@ public final class GroupReplica {
     /** Whether a single call has spoilt a snapshot, so that the next must hold the group from its start. */
     boolean needsHeldSnapshot;
 
-    /** What the node had too little of when it was last offered a snapshot. */
-    @Nullable
-    String lackedRoom;
+    /** What the node had too little of when it was last offered a snapshot, until the replica moves on. */
+    Absence.@Nullable Cause lackedRoom;
+
+    /** For {@link LeftOutGroups}. */
+    long countedAtStartBytes;
+
+    long wantedSavedIndex;
+    boolean hasLeftOutChild;
 
     private final ReplicaServices services;
     private final Replicas groups;
@@ -189,6 +195,7 @@ public final class GroupReplica {
 
     void loseTrust(boolean dataLost) {
         replica.loseTrust(dataLost);
+        groups.leftOut.loseTrust(dataLost);
 
         noticeLeadership();
         groups.activate(this);
@@ -212,7 +219,7 @@ public final class GroupReplica {
     boolean isPinned() {
         dependants.removeIf(
                 child -> child.host.base() != GroupRecord.Base.SPLIT || (child.retired && !child.isPinned()));
-        return !dependants.isEmpty();
+        return hasLeftOutChild || !dependants.isEmpty();
     }
 
     void onCalls(int from, CallSection calls) {
@@ -337,6 +344,7 @@ public final class GroupReplica {
     /** Replaces the state by a peer's, whose snapshot is durable here. */
     void install(Store.SnapshotWriter snapshot, SnapshotHeader header, Supplier<GroupState> restored) {
         adopt(snapshot, header.position().index(), replica.holds(header.position()));
+        applier.endWatchedStep();
         replica.install(header.position(), header.membership());
         state = null; // Both may not fit.
         state = groups.hold(restored.get());
@@ -354,6 +362,13 @@ public final class GroupReplica {
     void retire() {
         retired = true;
         notices.tellAllToLookElsewhere();
+    }
+
+    /** Others may still point to a retired replica. */
+    void letGoOfState() {
+        state = null;
+        primary = null;
+        replica.log().trimThrough(applier.index);
     }
 
     private void adopt(Store.SnapshotWriter snapshot, long index, boolean keepLater) {

@@ -13,6 +13,7 @@ import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.api.GroupState;
 import io.muster.state.apply.WaitLeases;
+import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
@@ -38,6 +39,9 @@ final class Primary {
     private static final long DISTANT_MILLIS = 1L << 31;
 
     private static final long DISTANT_CLOCK_ENTRY_MILLIS = 60_000;
+
+    /** So that the time which a failover loses is not taken for a step of a wall clock, and left out of waits' ages. */
+    private static final long WAITING_CLOCK_ENTRY_MILLIS = GroupClocks.LONGEST_GAP_MILLIS / 2;
 
     /** Smaller runs of calls are taken while bulk has filled the node's log, so that they need not wait behind it. */
     static final int BULK_BYTES = 16 << 10;
@@ -179,6 +183,10 @@ final class Primary {
             return false;
         }
         nextClockCheckAt = now + CLOCK_ENTRY_MILLIS;
+        if (state.view().waiterCount() > 0
+                && services.clock().clusterTime() - state.clusterTime() >= WAITING_CLOCK_ENTRY_MILLIS) {
+            return true;
+        }
         long untilAlarm = state.view().millisUntilAlarm();
         return untilAlarm < DISTANT_MILLIS
                 || (untilAlarm != Long.MAX_VALUE && unloggedMillis >= DISTANT_CLOCK_ENTRY_MILLIS);

@@ -43,7 +43,8 @@ final class ReplicaLifecycle {
     /** A child that has spoken before the split was applied here keeps its term, and any data that it has. */
     void addChild(GroupReplica parent, GroupState state, SnapshotHeader birth) {
         int id = state.start();
-        if (groups.loaderTakes(parent, state, birth)) {
+        parent.hasLeftOutChild |= groups.leftOut.dependsOnParent(id);
+        if (groups.leftOut.contains(id) || groups.loaderTakes(parent, state, birth)) {
             return;
         }
         GroupReplica early = groups.find(id);

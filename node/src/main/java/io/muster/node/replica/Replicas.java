@@ -8,6 +8,7 @@ import io.muster.node.flow.RoomReport;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.link.Leadership;
 import io.muster.node.relay.LoneCaller;
+import io.muster.node.status.Absence;
 import io.muster.node.wire.CallSection;
 import io.muster.placement.map.ReplicaReport;
 import io.muster.protocol.ByteReader;
@@ -48,6 +49,7 @@ public final class Replicas {
     final ReplicaLifecycle lifecycle;
     final Snapshots snapshots;
     final Throttle throttle;
+    final LeftOutGroups leftOut;
     final CallRuns runs = new CallRuns();
     final LoneCaller loneCaller = new LoneCaller();
     long digestsCompared;
@@ -67,6 +69,7 @@ public final class Replicas {
     public Replicas(ReplicaServices services) {
         this.services = services;
         intact = new IntactSlots(services.store());
+        leftOut = new LeftOutGroups(services, this);
         lifecycle = new ReplicaLifecycle(services, this, intact);
         trust = new ReplicaTrust(this, intact);
         missedEntries = new MissedEntries(services);
@@ -139,6 +142,16 @@ public final class Replicas {
         return all().stream().map(GroupReplica::report).toList();
     }
 
+    public List<Absence> absences() {
+        List<Absence> absences = new ArrayList<>(leftOut.absences());
+        for (GroupReplica group : all()) {
+            if (group.lackedRoom != null) {
+                absences.add(new Absence(group.id, group.lackedRoom));
+            }
+        }
+        return absences;
+    }
+
     public void onCalls(int from, CallSection calls) {
         GroupReplica group = find(calls.group());
         if (group == null) {
@@ -160,7 +173,7 @@ public final class Replicas {
 
     public void onMessage(int from, int id, RaftMessage message, @Nullable RoomReport report) {
         GroupReplica group = find(id);
-        if (group == null) {
+        if (group == null && !leftOut.contains(id)) {
             group = lifecycle.greetStranger(from, id, message);
         }
         if (group != null) {
@@ -223,6 +236,7 @@ public final class Replicas {
         services.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
         services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
         missedEntries.tick(now);
+        leftOut.tick(now);
         throttle.review(all(), now);
         KeptLogs.trim(all(), services);
         if (now >= nextLookForCopiesAt) {
@@ -275,6 +289,9 @@ public final class Replicas {
             }
         }
         active.subList(kept, active.size()).clear();
+        if (leftOut.needsRoom()) {
+            leftOut.makeRoom(0);
+        }
         return more;
     }
 
@@ -336,9 +353,11 @@ public final class Replicas {
     }
 
     void retire(GroupReplica group) {
+        group.applier.endWatchedStep();
         snapshots.cancel(group);
         snapshots.cancelDownload(group);
         group.retire();
+        leftOut.onRetired(group);
         inOrder.remove(group.id);
         byId.remove(group.id);
     }

@@ -148,6 +148,7 @@ final class SavePolicy {
     private boolean isDue(GroupReplica group) {
         long slack = services.settings().snapshotAfterBytes() / 512;
         return group.host.base() == GroupRecord.Base.SPLIT
+                || group.wantedSavedIndex > group.savedIndex()
                 || (services.store().snapshotBytes(group.id) > 2 * group.stateBytes() + slack
                         && group.savedStateBytes() - group.stateBytes() > slack / 2 // A file also holds deployed jars.
                         && group.appliedIndex() > group.savedIndex());

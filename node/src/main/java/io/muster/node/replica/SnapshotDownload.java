@@ -3,6 +3,7 @@ package io.muster.node.replica;
 import io.muster.node.env.Lane;
 import io.muster.node.link.Peers;
 import io.muster.node.link.Topic;
+import io.muster.node.status.Absence;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.state.api.GroupState;
@@ -72,9 +73,9 @@ final class SnapshotDownload {
                 others.stream().mapToLong(SnapshotDownload::unwrittenBytes).sum();
         long atOnce = Math.max(LEAST_AT_ONCE, services.memory().unappliedLimit() / BUFFERED_BYTES);
         if (growth > Math.max(0, bearable)) {
-            refuseForLackOf("heap");
+            refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
         } else if (!services.condition().hasDiskFor(announcedBytes, growth, incoming)) {
-            refuseForLackOf("disk");
+            refuse(Absence.Cause.NO_DISK_FOR_REFILL);
         } else if (others.stream()
                         .filter(other -> other.fits && !other.complete)
                         .count()
@@ -151,7 +152,7 @@ final class SnapshotDownload {
         }
         writtenBytes += chunk.length;
         if (writtenBytes > announcedBytes && !services.condition().hasDiskFor(chunk.length, 0, writer.backlogBytes())) {
-            refuseForLackOf("disk");
+            refuse(Absence.Cause.NO_DISK_FOR_REFILL);
             return;
         }
         writer.write(chunk);
@@ -160,7 +161,7 @@ final class SnapshotDownload {
             // The same values can take more on this heap than on the sender's.
             if (reader.bytes() > Math.max(announcedBytes, group.stateBytes())
                     && services.memory().isOverfull()) {
-                refuseForLackOf("heap");
+                refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
             }
         }
     }
@@ -207,16 +208,16 @@ final class SnapshotDownload {
         return reader.finish();
     }
 
-    private void refuseForLackOf(String resource) {
+    private void refuse(Absence.Cause cause) {
         fits = false;
         reader = null;
         partial = null;
         refusedUntil = services.clock().now() + ASK_AGAIN_MILLIS;
-        group.lackedRoom = resource;
+        group.lackedRoom = cause;
         LOG.warn(
                 "Group {}: this node's {} has no room for its {} MiB, so it stays behind until data is deleted",
                 group.id,
-                resource,
+                cause == Absence.Cause.NO_HEAP_FOR_REFILL ? "heap" : "disk",
                 announcedBytes >> 20);
     }
 

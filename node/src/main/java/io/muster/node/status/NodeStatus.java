@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param outvotedCopies the files in its folder that hold replicas which their peers outvoted
  * @param unreachedPartners the nodes that share a group with it, and have not answered it for some seconds
  * @param codeOutage why it cannot run deployed code, or empty
+ * @param absences the replicas that it has left out, or has no room to refill
  */
 public record NodeStatus(
         int node,
@@ -35,6 +36,7 @@ public record NodeStatus(
         long digestMismatches,
         List<String> outvotedCopies,
         List<Integer> unreachedPartners,
+        List<Absence> absences,
         String codeOutage) {
 
     /** Whether it is short of memory or disk, and so refuses growth. */
@@ -55,8 +57,23 @@ public record NodeStatus(
                                 status.describeCodeOutage(), status.credentials.warnings(), status.pressure.warnings())
                         .flatMap(List::stream)
                         .map(warning -> "node " + status.node + " " + warning));
-        return Stream.concat(inOrder.stream().flatMap(NodeStatus::describeOutvoted), strains)
+        return Stream.of(
+                        inOrder.stream().flatMap(NodeStatus::describeOutvoted),
+                        inOrder.stream().flatMap(status -> status.describeAbsences(true)),
+                        strains,
+                        inOrder.stream().flatMap(status -> status.describeAbsences(false)))
+                .flatMap(lines -> lines)
                 .toList();
+    }
+
+    public boolean leavesOut(int group) {
+        return absences.stream().anyMatch(absence -> absence.group() == group && absence.isLeftOut());
+    }
+
+    private Stream<String> describeAbsences(boolean leftOut) {
+        return absences.stream()
+                .filter(absence -> absence.isLeftOut() == leftOut)
+                .map(absence -> "node " + node + " " + absence.describe());
     }
 
     private List<String> describeCodeOutage() {
@@ -85,6 +102,8 @@ public record NodeStatus(
         out.varint(outvotedCopies.size());
         outvotedCopies.forEach(out::text);
         Membership.writeNodes(out, unreachedPartners);
+        out.varint(absences.size());
+        absences.forEach(absence -> absence.write(out));
         return out.text(codeOutage).toArray();
     }
 
@@ -109,6 +128,7 @@ public record NodeStatus(
                 in.varint(),
                 Stream.generate(in::text).limit(in.count()).toList(),
                 Membership.readNodes(in),
+                Stream.generate(() -> Absence.read(in)).limit(in.count()).toList(),
                 in.text());
     }
 

@@ -190,7 +190,7 @@ public final class ObjectHost implements Invocation {
         long limit = call.call().waitLimitMillis();
         Waits waits = space().room.open(key, object());
         if (waits.waiterCount() == 0) {
-            waits.since = clocks.clusterTime;
+            waits.since = clocks.steadyTime();
         }
         Waiter waiter = new Waiter(
                 waits, parkedAs, limit < 0 ? GroupClocks.NEVER : clocks.now + limit, client, call.sequence());
@@ -431,7 +431,7 @@ public final class ObjectHost implements Invocation {
 
     @Override
     public void roundEnded() {
-        space().roundTimes().endCycle(key, object().waits, clocks.clusterTime);
+        space().roundTimes().endCycle(key, object().waits, clocks);
     }
 
     @Override

@@ -49,7 +49,7 @@ final class WaitReport {
                         "count",
                         waits.waiterCount(),
                         "since",
-                        waits.since));
+                        waits.since == Waits.UNKNOWN ? Waits.UNKNOWN : waits.since + spaces.clocks.skippedMillis));
                 object.put("time", spaces.clocks.clusterTime);
                 if (WITH_STATUS.contains(type) && !(waits.object.live instanceof LiveObject.Deferring)) {
                     host.read(waits.object, "status", call);

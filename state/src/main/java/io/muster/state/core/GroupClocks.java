@@ -10,12 +10,18 @@ public final class GroupClocks {
     /** Far beyond any real time, and small enough that sums of a few cannot overflow. */
     public static final long MAX_MILLIS = 1L << 60;
 
+    /** A failover may put the cluster's time so far ahead of the group's. More is not counted as waiting. */
+    public static final long LONGEST_GAP_MILLIS = 30_000;
+
     public final long forgetAfterMillis;
 
     /** How long the group has had a primary. */
     public long now;
 
     public long clusterTime;
+
+    /** What wall clocks' steps and long outages have added to {@link #clusterTime}. It is not replicated, and decides nothing. */
+    public long skippedMillis;
 
     /** A call stamped below this may belong to a client that was forgotten. */
     public long horizon;
@@ -41,7 +47,14 @@ public final class GroupClocks {
 
     public void advance(long elapsedMillis, long clusterTimeNow) {
         now = Math.min(now + Math.clamp(elapsedMillis, 0, MAX_MILLIS), MAX_MILLIS);
+        long gap = clusterTimeNow - clusterTime - Math.clamp(elapsedMillis, 0, MAX_MILLIS);
+        skippedMillis += gap > LONGEST_GAP_MILLIS ? gap : 0;
         clusterTime = Math.max(clusterTime, clusterTimeNow);
+    }
+
+    /** For measuring waits and rounds: unlike {@link #now}, it goes on through a failover. */
+    public long steadyTime() {
+        return clusterTime - skippedMillis;
     }
 
     public void retire(long number) {
@@ -52,6 +65,7 @@ public final class GroupClocks {
         GroupClocks copy = new GroupClocks(forgetAfterMillis);
         copy.now = now;
         copy.clusterTime = clusterTime;
+        copy.skippedMillis = skippedMillis;
         copy.horizon = horizon;
         copy.nextNumber = nextNumber;
         copy.retiredNumber = retiredNumber;

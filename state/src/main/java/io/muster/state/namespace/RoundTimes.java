@@ -1,6 +1,7 @@
 package io.muster.state.namespace;
 
 import io.muster.state.api.RoundSummary;
+import io.muster.state.core.GroupClocks;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -12,7 +13,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long one namespace's latest rounds took in one group, in cluster time. It is in no snapshot, but every replica
+ * How long one namespace's latest rounds took in one group. It is in no snapshot, but every replica
  * keeps it, so it outlives a failover.
  */
 public final class RoundTimes {
@@ -37,7 +38,8 @@ public final class RoundTimes {
     }
 
     /** A round lasts from the end of the object's last. Its first lasts from its first wait, if that is known. */
-    public void endCycle(long key, @Nullable Waits waits, long now) {
+    public void endCycle(long key, @Nullable Waits waits, GroupClocks clocks) {
+        long now = clocks.steadyTime();
         long began = lastEndByObject.putAndMoveToLast(key, now);
         if (lastEndByObject.size() > OBJECTS_KEPT) {
             lastEndByObject.removeFirstLong();
@@ -47,7 +49,7 @@ public final class RoundTimes {
             waits.since = now;
         }
         if (began != Waits.UNKNOWN) {
-            add(now - began, now);
+            add(now - began, clocks.clusterTime);
         }
     }
 

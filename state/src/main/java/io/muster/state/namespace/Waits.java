@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One object's waiters, in arrival order, and its timer. Their numbers rise, so one is found by binary search. */
 public final class Waits {
-    static final long UNKNOWN = -1;
+    public static final long UNKNOWN = -1;
 
     public final long key;
     public final StoredObject object;

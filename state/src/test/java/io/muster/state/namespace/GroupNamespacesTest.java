@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.muster.protocol.CallView;
 import io.muster.protocol.Status;
 import io.muster.state.Replica;
+import io.muster.state.core.Replies;
 import io.muster.state.core.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,6 +102,17 @@ class GroupNamespacesTest {
 
         assertThat(listed.stream().sorted().toList())
                 .isEqualTo(names.stream().sorted().toList());
+    }
+
+    @Test
+    void aWaitAgesThroughAFailoverButNotByAStepOfAClock() {
+        group.send(named("w", 1).in(2).await("b", 3));
+        group.state.advance(1000, group.state.clusterTime() + 3000, Replies.NONE);
+        group.state.advance(500, group.state.clusterTime() + 86_400_000, Replies.NONE);
+
+        Map<?, ?> answer = (Map<?, ?>) group.call(reader().call("$range", "0", "waiting"));
+        Map<?, ?> barrier = (Map<?, ?>) ((List<?>) answer.get("objects")).getFirst();
+        assertThat((Long) barrier.get("time") - (Long) barrier.get("since")).isEqualTo(3500);
     }
 
     @Test

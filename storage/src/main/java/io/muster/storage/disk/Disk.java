@@ -2,6 +2,7 @@ package io.muster.storage.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -10,6 +11,8 @@ import java.util.function.BooleanSupplier;
  * bytes need {@link Handle#sync}, and its creation, renaming or deletion needs {@link #syncDirectory}.
  */
 public interface Disk {
+    int START_NOTE_BYTES = 4096;
+
     /** The names of the files, sorted. */
     List<String> list() throws IOException;
 
@@ -46,6 +49,11 @@ public interface Disk {
 
     /** Replaces the mark, which outlives the process but not the machine, and is never copied with the folder. */
     void writeMark(byte[] mark) throws IOException;
+
+    /** Bytes in the folder, zeros at first, whose every change outlives the process. They are never synced, and may be lost. */
+    default ByteBuffer startNote() {
+        return ByteBuffer.allocate(START_NOTE_BYTES);
+    }
 
     /** An open file, used by one thread at a time. */
     interface Handle extends Closeable {

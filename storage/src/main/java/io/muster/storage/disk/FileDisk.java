@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
@@ -209,6 +210,11 @@ public final class FileDisk implements Disk, Closeable {
         if (mark != null) {
             mark.write(bytes);
         }
+    }
+
+    @Override
+    public ByteBuffer startNote() {
+        return MappedFile.open(folder.resolve(FileNames.START_NOTE), START_NOTE_BYTES);
     }
 
     /** Closes every file and unlocks the folder. The store's executors must have ended first. */

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 public final class FileNames {
     public static final String IDENTITY = "identity";
     public static final String NEXT_IDENTITY = "identity.new";
+    public static final String START_NOTE = "failed-starts";
 
     private static final String SEGMENT_PREFIX = "log-";
     private static final String SET_ASIDE_PREFIX = "damaged-";

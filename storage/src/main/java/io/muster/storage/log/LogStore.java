@@ -13,6 +13,7 @@ import io.muster.storage.disk.FreeSpace;
 import io.muster.storage.log.LogWriter.Progress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -212,6 +213,11 @@ public final class LogStore implements Store {
         }
         writtenAtLastLook = written;
         return freeSpace.bytes();
+    }
+
+    @Override
+    public ByteBuffer startNote() {
+        return disk.startNote();
     }
 
     private LogWriter writer() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.muster.storage.disk.Disk;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class MemoryDisk implements Disk {
     private final List<Consumer<Map<String, MemoryFile>>> unsyncedNames = new ArrayList<>();
     private final Map<Object, byte[]> marks = new HashMap<>();
     private Object markName = new Object();
+    private ByteBuffer startNote = ByteBuffer.allocate(START_NOTE_BYTES);
     private long capacityBytes = 1L << 40;
     private long stepsLeft = Long.MAX_VALUE;
     private boolean failsNextWrite;
@@ -119,6 +121,7 @@ public final class MemoryDisk implements Disk {
     /** Ends the process and empties the folder. The mark stays, for any copy that comes back. */
     public void wipe() {
         markName = new Object();
+        deleteStartNote();
         createdAt = random.nextLong();
         crashProcess();
         files.clear();
@@ -239,6 +242,15 @@ public final class MemoryDisk implements Disk {
     public void writeMark(byte[] bytes) throws IOException {
         step();
         marks.put(markName, bytes.clone());
+    }
+
+    @Override
+    public ByteBuffer startNote() {
+        return startNote;
+    }
+
+    public void deleteStartNote() {
+        startNote = ByteBuffer.allocate(START_NOTE_BYTES);
     }
 
     private void changeNames(Consumer<Map<String, MemoryFile>> change) throws IOException {

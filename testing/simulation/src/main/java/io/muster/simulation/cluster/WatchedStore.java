@@ -5,6 +5,7 @@ import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.storage.Store;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Passes everything on to a node's store, and tells the simulator what it sees. */
@@ -151,5 +152,10 @@ final class WatchedStore implements Store {
     @Override
     public long freeBytes() {
         return store.freeBytes();
+    }
+
+    @Override
+    public ByteBuffer startNote() {
+        return store.startNote();
     }
 }

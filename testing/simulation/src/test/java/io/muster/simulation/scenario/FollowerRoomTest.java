@@ -5,6 +5,7 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.status.NodeStatus;
 import io.muster.protocol.SparseDoubles;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
@@ -91,6 +92,8 @@ class FollowerRoomTest {
             c.start();
             world.runFor(30 * SECOND);
             assertThat(c.drive().disk().freeBytes()).isGreaterThan(MIB / 2);
+            assertThat(NodeStatus.warningsOf(List.of(c.running().status())))
+                    .anyMatch(warning -> warning.contains("its disk has no room"));
             assertThat(cluster.health().isHealthy()).isFalse();
 
             IntStream.range(5, 100)

@@ -1,0 +1,97 @@
+package io.muster.node.replica;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What earlier runs were doing when they died. A process that runs out of heap ends with no warning, so each step is noted
+ * before it is taken. A kill looks the same, so one death proves nothing, and it takes a second of the same kind.
+ */
+final class FailedStarts {
+    private static final int DEATHS_THAT_PROVE = 2;
+
+    // The layout: the limit that the rest holds for, two numbers, and two tables of steps.
+    private static final int LIMIT_AT = 0;
+    private static final int OVERFULL_AT = 8;
+    private static final int OVERFULL_DEATHS_AT = 12;
+    private static final int UNDER_WAY_AT = 16;
+    private static final int MOST_UNDER_WAY = 16;
+    private static final int STEP_BYTES = 2 * Long.BYTES;
+    private static final int DEATHS_AT = UNDER_WAY_AT + MOST_UNDER_WAY * STEP_BYTES;
+    private static final int MOST_DEATHS = 224;
+
+    /** A step's place is never 0, which marks a free row. */
+    private record Step(long group, long place) {}
+
+    private final ByteBuffer note;
+    private final Set<Integer> fatalGroups = new TreeSet<>();
+
+    /** Another limit means another heap, on which everything is tried again. */
+    FailedStarts(ByteBuffer note, long limitBytes) {
+        this.note = note;
+        if (note.getLong(LIMIT_AT) != limitBytes) {
+            note.put(0, new byte[note.capacity()]);
+            note.putLong(LIMIT_AT, limitBytes);
+        }
+        note.putInt(OVERFULL_DEATHS_AT, note.getInt(OVERFULL_AT) == 0 ? 0 : note.getInt(OVERFULL_DEATHS_AT) + 1);
+        note.putInt(OVERFULL_AT, 0);
+
+        List<Step> deaths = takeSteps(DEATHS_AT, MOST_DEATHS);
+        deaths.addAll(takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY));
+        List<Step> latest = deaths.subList(Math.max(0, deaths.size() - MOST_DEATHS), deaths.size());
+        for (int row = 0; row < latest.size(); row++) {
+            Step death = latest.get(row);
+            put(DEATHS_AT + row * STEP_BYTES, death.group, death.place);
+            if (Collections.frequency(latest, death) >= DEATHS_THAT_PROVE) {
+                fatalGroups.add((int) death.group);
+            }
+        }
+    }
+
+    /** Whether runs have died again and again at one step of this group. */
+    boolean isFatal(int group) {
+        return fatalGroups.contains(group);
+    }
+
+    /** Whether the latest runs all ended while they held too much, or had left groups out for that. */
+    boolean wereOverfull() {
+        return note.getInt(OVERFULL_DEATHS_AT) >= DEATHS_THAT_PROVE;
+    }
+
+    void noteOverfull(boolean overfull) {
+        note.putInt(OVERFULL_AT, overfull ? 1 : 0);
+    }
+
+    /** Returns what to give {@link #end}. The place is an entry's index, or the negative number of a snapshot's chunk. */
+    int begin(int group, long place) {
+        int row = 0;
+        while (row < MOST_UNDER_WAY - 1 && note.getLong(UNDER_WAY_AT + row * STEP_BYTES) != 0) {
+            row++;
+        }
+        put(UNDER_WAY_AT + row * STEP_BYTES, group, place);
+        return row;
+    }
+
+    void end(int row) {
+        note.putLong(UNDER_WAY_AT + row * STEP_BYTES, 0);
+    }
+
+    private void put(int at, long group, long place) {
+        note.putLong(at + Long.BYTES, group).putLong(at, place);
+    }
+
+    private List<Step> takeSteps(int tableAt, int rows) {
+        List<Step> steps = new ArrayList<>();
+        for (int at = tableAt; at < tableAt + rows * STEP_BYTES; at += STEP_BYTES) {
+            if (note.getLong(at) != 0) {
+                steps.add(new Step(note.getLong(at + Long.BYTES), note.getLong(at)));
+                note.putLong(at, 0);
+            }
+        }
+        return steps;
+    }
+}

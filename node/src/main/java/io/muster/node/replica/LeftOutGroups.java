@@ -1,0 +1,158 @@
+package io.muster.node.replica;
+
+import io.muster.node.identity.GroupRecord;
+import io.muster.node.status.Absence;
+import io.muster.replication.HardState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last defence against a folder that ends every start. A committed entry cannot be skipped, so the node runs without
+ * the group that has it, or without its largest groups if together they are too much. To its peers such a replica is down,
+ * and its files stay as they are for a later start.
+ */
+final class LeftOutGroups {
+    private static final Logger LOG = LoggerFactory.getLogger(LeftOutGroups.class);
+
+    /** A run that lasts so long after it has loaded too much did not die of that. */
+    private static final long SURVIVED_MILLIS = 10_000;
+
+    private static final long SAVE_EVERY_MILLIS = 5000;
+    private static final long SAVED_BYTES_PER_MILLI = 20_000;
+
+    private record LeftOut(GroupRecord record, Absence.Cause cause) {}
+
+    final FailedStarts starts;
+
+    private final ReplicaServices services;
+    private final Replicas groups;
+    private final NavigableMap<Integer, LeftOut> leftOut = new TreeMap<>();
+
+    /** Of all replicas, as far as what the start found has been applied. */
+    private long loadedBytes;
+
+    private boolean notedOverfull;
+    private boolean shed;
+    private long overfullAt;
+    private long nextSavesAt;
+
+    LeftOutGroups(ReplicaServices services, Replicas groups) {
+        this.services = services;
+        this.groups = groups;
+        starts = new FailedStarts(
+                services.store().startNote(), services.settings().stateBytes());
+    }
+
+    boolean contains(int id) {
+        return !leftOut.isEmpty() && leftOut.containsKey(id);
+    }
+
+    /** Whether the group may be a split's child whose parent is left out. */
+    boolean hasAnyBefore(int id) {
+        return leftOut.lowerKey(id) != null;
+    }
+
+    /** Whether its state is on disk only as its parent's snapshot and log. */
+    boolean dependsOnParent(int id) {
+        LeftOut child = leftOut.get(id);
+        return child != null && child.record.base() == GroupRecord.Base.SPLIT;
+    }
+
+    List<Absence> absences() {
+        return leftOut.entrySet().stream()
+                .map(each -> new Absence(each.getKey(), each.getValue().cause))
+                .toList();
+    }
+
+    void add(int id, GroupRecord record, Absence.Cause cause) {
+        leftOut.put(id, new LeftOut(record, cause));
+        shed |= cause == Absence.Cause.TOO_MUCH_DATA;
+        LOG.error("This node {}", new Absence(id, cause).describe());
+    }
+
+    /** After a replica has loaded or applied more of what the start found. */
+    void count(GroupReplica group) {
+        long bytes = group.stateBytes();
+        loadedBytes += bytes - group.countedAtStartBytes;
+        group.countedAtStartBytes = bytes;
+        noteIfOverfull(0);
+    }
+
+    /** Whether nothing more should be applied before {@link #makeRoom}. */
+    boolean needsRoom() {
+        return notedOverfull && loadedBytes > services.memory().mostBytes() && starts.wereOverfull();
+    }
+
+    /** Returns false if the snapshot that is being read, which holds so much by now, is the one that must go. */
+    boolean makeRoom(long readBytes) {
+        while (noteIfOverfull(readBytes) && starts.wereOverfull()) {
+            GroupReplica largest = largest();
+            if (largest == null || largest.countedAtStartBytes < readBytes) {
+                return false;
+            }
+            for (GroupReplica parent : groups.before(largest.id)) {
+                parent.hasLeftOutChild |=
+                        parent.dependants.contains(largest) && largest.host.base() == GroupRecord.Base.SPLIT;
+            }
+            groups.retire(largest);
+            largest.letGoOfState();
+            add(largest.id, largest.host.record(), Absence.Cause.TOO_MUCH_DATA);
+        }
+        return true;
+    }
+
+    void onRetired(GroupReplica group) {
+        loadedBytes -= group.countedAtStartBytes;
+        group.countedAtStartBytes = 0;
+    }
+
+    /** What is learned of the disk must hold for these too when they are loaded. */
+    void loseTrust(boolean dataLost) {
+        leftOut.replaceAll((id, before) -> {
+            HardState old = before.record.hardState();
+            HardState doubted = new HardState(
+                    old.term(), old.votedFor(), old.commit(), 0, old.trustedAfter(), old.lost() || dataLost);
+            if (!doubted.equals(old)) {
+                services.store().saveRecord(id, before.record.with(doubted).encode());
+            }
+            return new LeftOut(before.record.with(doubted), before.cause);
+        });
+    }
+
+    void tick(long now) {
+        if (notedOverfull
+                && !shed
+                && (now - overfullAt > SURVIVED_MILLIS || services.condition().isStopping())) {
+            notedOverfull = false;
+            starts.noteOverfull(false);
+        }
+        // The log cannot be freed, so nothing else asks for saves, and the next start would replay all that was
+        // deleted.
+        if (!leftOut.isEmpty() && now >= nextSavesAt) {
+            nextSavesAt = now + SAVE_EVERY_MILLIS + services.condition().stateBytes() / SAVED_BYTES_PER_MILLI;
+            groups.all().forEach(group -> group.wantedSavedIndex = group.appliedIndex());
+        }
+    }
+
+    private boolean noteIfOverfull(long readBytes) {
+        boolean overfull = loadedBytes + readBytes > services.memory().mostBytes();
+        if (overfull) {
+            notedOverfull = true;
+            overfullAt = services.clock().now();
+            starts.noteOverfull(true);
+        }
+        return overfull;
+    }
+
+    private @Nullable GroupReplica largest() {
+        return groups.all().stream()
+                .filter(group -> group.countedAtStartBytes > 0)
+                .max(Comparator.comparingLong(group -> group.countedAtStartBytes))
+                .orElse(null);
+    }
+}

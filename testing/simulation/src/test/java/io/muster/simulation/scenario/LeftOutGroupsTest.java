@@ -1,0 +1,199 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.node.status.Absence;
+import io.muster.node.status.NodeStatus;
+import io.muster.objects.core.DeclaredType;
+import io.muster.objects.core.Invocation;
+import io.muster.objects.core.LiveObject;
+import io.muster.objects.core.ObjectType;
+import io.muster.protocol.ByteReader;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
+import io.muster.state.core.Slots;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** C's folder holds what its heap cannot take. */
+class LeftOutGroupsTest extends Story {
+    private static final int MIB = 1 << 20;
+    private static final int GROUPS = 4;
+    private static final ModelRequest ADD_LOW = ModelRequest.of("counter", tagOf(0) + "low", "add", 1);
+
+    private final SimulatedClient writer = clientOnlyOf(a);
+    private Setup setup;
+    private boolean exhaustsHeap;
+
+    @Override
+    Setup setup() {
+        ObjectType[] type = new ObjectType[1];
+        type[0] = new DeclaredType("greedy", () -> new Greedy(type[0]), Map.of("add", ObjectType.Effect.UPDATES));
+        setup = new Setup(3).groups(GROUPS, 3).withType(type[0]);
+        return setup;
+    }
+
+    @Test
+    void anEntryThatEndsEveryStartCostsOnlyItsGroupUntilItIsTriedAgain() {
+        int group = groupOfObjects();
+        logFatalEntry();
+        add(3);
+        assertThat(deathsUntilStart()).isEqualTo(2);
+        assertThat(NodeStatus.warningsOf(
+                        List.of(NodeStatus.decode(c.running().status().encode()))))
+                .singleElement()
+                .asString()
+                .contains("runs without group " + group, "failed-starts");
+        assertThat(c.replica(group)).isEmpty();
+        b.crash();
+        assertReturns(clientOnlyOf(c).call(ADD_LOW), 1L);
+        assertThat(deathsUntilStart()).isZero();
+        b.start();
+
+        c.crash();
+        c.drive().disk().deleteStartNote();
+        c.start();
+        untilHealthy();
+        assertThat(c.drive().disk().list()).noneMatch(name -> name.startsWith("damaged-"));
+        assertReturns(clientOnlyOf(c).call(GET), 3L);
+    }
+
+    @Test
+    void aChildThatHasNoSnapshotOfItsOwnWaitsForItsParent() {
+        int parent = groupOfObjects();
+        int child = Slots.ofName(TAG);
+        logFatalEntry();
+        c.drive().slowBy(200 * MILLISECOND);
+        primary().running().node().replicas().stream()
+                .filter(replica -> replica.id == parent)
+                .forEach(replica -> replica.split(child));
+        within(5 * SECOND, () -> c.replica(child).isPresent());
+        long written = c.running().store().written();
+        within(5 * SECOND, () -> c.running().store().synced() >= written);
+        c.crash();
+        c.drive().slowBy(0);
+
+        assertThat(deathsUntilStart()).isEqualTo(2);
+        assertThat(c.running().status().absences())
+                .containsExactly(
+                        new Absence(parent, Absence.Cause.FATAL_STEP),
+                        new Absence(child, Absence.Cause.PARENT_LEFT_OUT));
+        c.crash();
+        setup.stateBytes(100 * MIB);
+        c.start();
+        assertThat(c.replica(child).orElseThrow().objects()).isEqualTo(1);
+        untilHealthy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeThatDiesWithTooMuchDataStartsWithoutItsLargestGroups(boolean fromSnapshots) {
+        for (int i = 0; i < GROUPS * 5; i++) {
+            assertReturns(writer.call(ModelRequest.of("value", tagOf(i % GROUPS) + i, "set", new byte[100_000])), null);
+        }
+        for (int i = 0; fromSnapshots && i < 10; i++) {
+            assertReturns(writer.call(ModelRequest.of("value", tagOf(0), "set", new byte[900_000])), null);
+        }
+        resultOf(writer.call(ModelRequest.of("value", tagOf(0), "delete")));
+        world.runFor(10 * SECOND);
+        assertThat(c.running().store().snapshotBytes(groupOfObjects()) > 0).isEqualTo(fromSnapshots);
+        setup.stateBytes(MIB);
+        for (int start = 0; start < 3; start++) {
+            assertThat(c.running().status().absences()).isEmpty();
+            restart(c);
+            world.runFor(2 * SECOND);
+        }
+        assertThat(bytesOn(c)).isBetween((long) MIB / 2, 3L * MIB / 2);
+        assertThat(c.running().status().absences()).hasSize(2);
+
+        for (int i = 0; i < GROUPS * 5; i++) {
+            if (c.replica(i % GROUPS * Slots.COUNT / GROUPS).isPresent()) {
+                assertReturns(writer.call(ModelRequest.of("value", tagOf(i % GROUPS) + i, "delete")), true);
+            }
+        }
+        world.runFor(20 * SECOND);
+        restart(c);
+        untilHealthy();
+    }
+
+    @Test
+    void aNodeThatBoreItsDataLeavesNothingOut() {
+        IntStream.range(0, 20)
+                .forEach(i ->
+                        assertReturns(writer.call(ModelRequest.of("value", "v" + i, "set", new byte[100_000])), null));
+        setup.stateBytes(MIB);
+        for (int start = 0; start < 4; start++) {
+            restart(c);
+            world.runFor(15 * SECOND);
+            assertThat(c.running().status().absences()).noneMatch(Absence::isLeftOut);
+        }
+    }
+
+    private static String tagOf(int place) {
+        return tagIn(place * Slots.COUNT / GROUPS, (place + 1) * Slots.COUNT / GROUPS);
+    }
+
+    private void logFatalEntry() {
+        assertReturns(writer.follow(writer.muster().callAsync("greedy", TAG, "add")), 1L);
+        world.runFor(SECOND);
+    }
+
+    private int deathsUntilStart() {
+        world.runFor(c.running() == null ? 0 : SECOND);
+        for (int deaths = 0; deaths < 5; deaths++) {
+            c.crash();
+            exhaustsHeap = true;
+            try {
+                c.start();
+                world.runFor(3 * SECOND);
+                return deaths;
+            } catch (OutOfMemoryError _) {
+                // As the process would.
+            } finally {
+                exhaustsHeap = false;
+            }
+        }
+        return Integer.MAX_VALUE;
+    }
+
+    private final class Greedy implements LiveObject {
+        private final ObjectType type;
+
+        Greedy(ObjectType type) {
+            this.type = type;
+        }
+
+        @Override
+        public ObjectType type() {
+            return type;
+        }
+
+        @Override
+        public void apply(Invocation call) {
+            if (exhaustsHeap) {
+                throw new OutOfMemoryError();
+            }
+            call.complete(1);
+        }
+
+        @Override
+        public Saved save() {
+            return _ -> false;
+        }
+
+        @Override
+        public void restore(ByteReader part) {}
+
+        @Override
+        public long bytes() {
+            return 16;
+        }
+    }
+}
