@@ -64,6 +64,7 @@ class PressureWatchTest {
                 0,
                 List.of(),
                 List.of(),
+                List.of(),
                 "");
         return NodeStatus.decode(status.encode()).pressure().warnings();
     }

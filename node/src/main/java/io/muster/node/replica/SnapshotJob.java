@@ -55,9 +55,9 @@ abstract class SnapshotJob {
     }
 
     final void holdGroup(boolean wanted) {
-        if (wanted && !drained) {
+        if ((wanted || holdsThroughout) && !drained) {
             group.holder = this;
-        } else if (!holdsThroughout) {
+        } else {
             releaseGroup();
         }
     }
@@ -71,7 +71,7 @@ abstract class SnapshotJob {
         return equals(group.holder);
     }
 
-    private void releaseGroup() {
+    final void releaseGroup() {
         if (holdsGroup()) {
             group.holder = null;
         }

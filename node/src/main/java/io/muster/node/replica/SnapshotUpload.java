@@ -19,6 +19,9 @@ final class SnapshotUpload extends SnapshotJob {
 
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotUpload.class);
 
+    /** A peer that has not taken the announcement by then has most likely no room. */
+    private static final long ANSWER_MILLIS = 250;
+
     private static final int SLICE_BYTES = 128 << 10;
     private static final int WINDOW_SLICES = 64;
     private static final long WINDOW_BYTES = 4 << 20;
@@ -86,7 +89,7 @@ final class SnapshotUpload extends SnapshotJob {
 
     @Override
     boolean isWorthHoldingFor(long now) {
-        return !isStuck();
+        return taken > 0 ? !isStuck() : now - startedAt < ANSWER_MILLIS;
     }
 
     @Override

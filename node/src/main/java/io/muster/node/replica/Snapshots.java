@@ -265,11 +265,13 @@ final class Snapshots {
                 cancel(job);
             } else if (job.isWorthHoldingFor(now)) {
                 job.holdGroup(overfull && job.oldValueBytes() > 0);
-            } else if (tooCostly || job.holdsGroup()) {
+            } else if (tooCostly) {
                 LOG.warn(
                         "Group {}: giving up a snapshot that keeps too many old values and is not worth waiting for",
                         job.group.id);
                 cancel(job);
+            } else {
+                job.releaseGroup();
             }
         }
     }

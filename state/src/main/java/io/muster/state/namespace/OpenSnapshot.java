@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -68,7 +67,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private final Queue<Saved> saved = new ArrayDeque<>();
 
     /** Those of them that calls have changed. Until then an item shares all that it holds with the state. */
-    private final Map<Item, Saved> changed = new IdentityHashMap<>();
+    private final IdentityHashMap<Item, Saved> changed = new IdentityHashMap<>();
 
     /** Those that have changed since they were last asked what they keep. */
     private final List<Saved> stale = new ArrayList<>();

@@ -131,6 +131,14 @@ class LogStoreTest {
     }
 
     @Test
+    void anAbandonedSnapshotLetsGoOfWhatWaitsForTheDisk() {
+        SnapshotWriter abandoned = store.beginSnapshot(0);
+        abandoned.write(new byte[300]);
+        abandoned.abandon();
+        assertThat(abandoned.backlogBytes()).isZero();
+    }
+
+    @Test
     void snapshotsThatAreAbandonedReplacedOrNeverAdoptedAreDeleted() throws IOException {
         machine.disk.open("notes.txt").close();
         SnapshotWriter abandoned = store.beginSnapshot(0);
