@@ -9,6 +9,9 @@
 **Fix.** The text is measured and then written a piece at a time, and a reply stops at 32 MiB. The manual said 16 MiB, but longer replies
 have been served, and a test relies on one of 22 MB. An item that is too long to show is put back.
 
+`COMMAND INFO` could likewise be asked for 600,000 descriptions, and takes under 1,000 names
+(`RedisConnectionTest.aShortCommandCannotAskForEndlessDescriptions`).
+
 **Cost.** A reply of over 32 MiB is refused, and numbers are formatted twice.
 
 **Tests.** `BuffersIT.anArrayWhoseTextIsTooLongIsRefusedAndStaysInItsQueue`.

@@ -133,6 +133,13 @@ class RedisConnectionTest {
         assertThat(node.forwarded).isEmpty();
     }
 
+    @Test
+    void aShortCommandCannotAskForEndlessDescriptions() throws Exception {
+        send("COMMAND INFO" + " get".repeat(10_000) + "\r\nQUIT\r\n");
+        assertThat(rest().lines().findFirst())
+                .hasValueSatisfying(line -> assertThat(line).startsWith("-ERR"));
+    }
+
     private int secondsToFindSilence() {
         return channel.config().getOption(EpollChannelOption.TCP_KEEPIDLE)
                 + channel.config().getOption(EpollChannelOption.TCP_KEEPINTVL)

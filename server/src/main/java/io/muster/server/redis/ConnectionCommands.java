@@ -28,6 +28,9 @@ final class ConnectionCommands {
     private static final Map<String, String> CONFIG =
             Map.of("save", "", "appendonly", "yes", "databases", "1", "maxmemory-policy", "noeviction");
 
+    /** A description is dozens of times as long as its name. */
+    private static final int MOST_DESCRIBED_COMMANDS = 1000;
+
     private static final AtomicLong CONNECTIONS = new AtomicLong();
 
     private final Function<String, @Nullable Role> authenticate;
@@ -149,6 +152,7 @@ final class ConnectionCommands {
         } else if (subcommand(request).equals("count")) {
             reply.integer(RedisCommand.values().length);
         } else if (subcommand(request).equals("info")) {
+            request.needWords(3, MOST_DESCRIBED_COMMANDS);
             reply.array(request.words.length - 2);
             for (int i = 2; i < request.words.length; i++) {
                 RedisCommand named = RedisCommand.named(Scalars.keyword(request.words[i]));

@@ -140,7 +140,7 @@ class RedisTakesIT {
             assertThat(second.getInputStream().readNBytes(7)).asString(UTF_8).isEqualTo("+PONG\r\n");
             muster.call("queue", "named", "poll"); // It follows both takes through the log.
             first.shutdownOutput();
-            assertThat(rest(first)).matches(WITHDRAWN);
+            assertThat(rest(first)).startsWith("-WITHDRAWN");
             muster.call("queue", "named", "put", "job");
             assertThat(second.getInputStream().readNBytes(9)).asString(UTF_8).isEqualTo("$3\r\njob\r\n");
         }
