@@ -115,10 +115,10 @@ class ShortcutStoriesTest extends Story {
         world.runFor(2 * PAUSE);
         shortcut.stallCalls(10 * SECOND);
         Muster impatient = client.muster().withDeadline(Duration.ofMillis(150));
-        resultOf(client.call(GET, impatient, null));
+        resultOf(client.call(ADD, impatient, null));
         world.runFor(100 * MILLISECOND);
 
-        assertThat(resultOf(client.call(GET, impatient, null)).isOk()).isTrue();
+        assertThat(resultOf(client.call(ADD, impatient, null)).isOk()).isTrue();
     }
 
     @Test
