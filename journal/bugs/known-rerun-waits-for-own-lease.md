@@ -11,6 +11,8 @@ passes the line to do so. Both leases then count as held, so nobody else gets in
 
 **What else was considered.** Releasing the later lease would let a third party in before the rerun came to it. Going by the name alone
 would let two threads of one rerun into a lock together.
+Taking attempts within 2^20 of each other for one run's left one rerun in 2,048 waiting, which the generated programs found. So a rerun says
+how many attempts it has made, and the chance is about one in 260,000. The next rerun then goes on.
 
 **Cost.** Two runs at once can be inside different leases of one lock, as they could already be inside the same. The simulator's ledger
 therefore counts, for each worker, the run that holds most.

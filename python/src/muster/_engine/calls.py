@@ -70,6 +70,8 @@ class Call:
     stamp = 0
     #: For a named call, the number of its attempt.
     nonce = b""
+    #: How many attempts its run had made before.
+    earlier_attempts = 0
     #: In program order, by place in a chain: the calls that were still to be made, and once numbered, where they stand.
     parts: Mapping[int, Part] = {}
     positions: Mapping[int, bytes] = {}

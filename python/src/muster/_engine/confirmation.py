@@ -39,7 +39,7 @@ def question(call: Call, old: Result, name: str | None) -> Call:
         return Call("none", request)
     if link.effect == "acquire" and old.status is Status.CONFIRM:
         request.kind = "wait"
-        attempt = int.from_bytes(call.nonce, "little")
+        attempt = call.earlier_attempts << 32 | int.from_bytes(call.nonce, "little")
         request.operation = frames.operation(target, "reacquire", (name, attempt, int(old.value))) + arguments
     elif link.effect == "release":
         request.operation = signed(link.operation, name)

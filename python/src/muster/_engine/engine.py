@@ -50,7 +50,7 @@ class Engine:
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
-        self._last_attempt = 0
+        self._last_attempt = self._attempts = 0
         self._renewal = Renewal()
         self._receipts = Receipts(self.calls)
         self._closing = self.tracker.closing
@@ -70,7 +70,7 @@ class Engine:
             return
         self._look_up_namespace()
         if request.kind == "resume":
-            self._last_attempt = 0  # Semaphores tell runs apart by how far apart their attempts lie.
+            self._last_attempt = self._attempts = 0  # Semaphores tell runs apart by their attempts.
         self.tracker.begin(request, now)
 
     def start_over(self, requests: list[Request[Any]]) -> None:
@@ -251,6 +251,7 @@ class Engine:
             elif call.needs_attempt():
                 self._last_attempt = (self._last_attempt or int.from_bytes(nonce(now), "little")) + 1 & 0xFFFFFFFF
                 call.nonce = self._last_attempt.to_bytes(4, "little")
+                call.earlier_attempts, self._attempts = self._attempts, self._attempts + 1 & 0x7FFFFFFF
             if not queued:
                 channel.give_up_room()
             self.calls.sent(call)

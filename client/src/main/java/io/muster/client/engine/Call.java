@@ -72,6 +72,7 @@ final class Call {
     long resendAt;
     int timesTurnedBack;
     int timesOverHeap;
+    int earlierAttempts;
     boolean wasSent;
 
     /** Whether a copy before the latest may have reached its group. */
@@ -180,9 +181,9 @@ final class Call {
         return more;
     }
 
-    /** Which attempt of its client a named call's copies belong to. */
+    /** Which attempt of its client a named call's copies belong to, below how many its run had made before. */
     long attempt() {
-        return Integer.toUnsignedLong(nonce);
+        return (long) earlierAttempts << Integer.SIZE | Integer.toUnsignedLong(nonce);
     }
 
     void forgetIdentity() {

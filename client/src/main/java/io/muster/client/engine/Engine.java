@@ -54,7 +54,8 @@ public final class Engine {
     private @Nullable Channel sendingOn;
     private @Nullable CompletableFuture<?> room;
     private @Nullable Result finalRefusal;
-    private int lastAttempt;
+    private int firstAttempt;
+    private int attempts;
     private long tickAt = NEVER;
     private @Nullable CompletableFuture<@Nullable MusterException> closed;
     private @Nullable MusterException leftOver;
@@ -303,7 +304,7 @@ public final class Engine {
             namespaceLookup = lookUpNamespace();
         }
         if (request.kind == Kind.RESUME) {
-            lastAttempt = 0; // A semaphore tells runs apart by their attempts.
+            attempts = 0; // A semaphore tells runs apart by their attempts.
         }
         long before = calls.bytes();
         tracker.begin(request, now);
@@ -420,8 +421,9 @@ public final class Engine {
             channel.giveUpRoom();
         }
         if (call.needsAttempt()) {
-            lastAttempt = lastAttempt == 0 ? environment.nonce() : lastAttempt + 1;
-            call.beginAttempt(lastAttempt);
+            firstAttempt = attempts == 0 ? environment.nonce() : firstAttempt;
+            call.earlierAttempts = attempts & Integer.MAX_VALUE;
+            call.beginAttempt(firstAttempt + attempts++);
         }
         Channel way = shortcuts.choose(call, channel, now);
         calls.sent(call);

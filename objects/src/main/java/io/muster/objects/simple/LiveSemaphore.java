@@ -150,7 +150,7 @@ public final class LiveSemaphore implements LiveObject {
 
     private void reacquire(Arguments arguments, Invocation call) {
         Holder rerun = call.rules().knowsHolders() && arguments.at("LEASE").peek() == Values.TEXT
-                ? Holder.of(arguments.text("NAME"), (int) arguments.integer("ATTEMPT"), Holder.ANY_FLOOR)
+                ? Holder.of(arguments.text("NAME"), arguments.integer("ATTEMPT", 0, Long.MAX_VALUE), Holder.ANY_FLOOR)
                 : null;
         acquire(arguments.integer("LEASE", 1, Long.MAX_VALUE), rerun, arguments, call);
     }
@@ -374,11 +374,14 @@ public final class LiveSemaphore implements LiveObject {
     }
 
     private static void write(ByteWriter out, @Nullable Holder holder) {
-        out.i64(Objects.requireNonNull(holder).name()).i32(holder.attempt()).varint(holder.floor());
+        out.i64(Objects.requireNonNull(holder).name())
+                .i32(holder.attempt())
+                .i32(holder.earlierAttempts())
+                .varint(holder.floor());
     }
 
     private static Holder readHolder(ByteReader in) {
-        return new Holder(in.i64(), in.i32(), in.varint());
+        return new Holder(in.i64(), in.i32(), in.i32(), in.varint());
     }
 
     @Override

@@ -36,7 +36,7 @@ record LeaseReplay(Replies replies, boolean renewal) implements Replies {
             return null;
         }
         long floor = call.kind() == CallHeader.POSITIONAL ? call.floor() : Holder.ANY_FLOOR;
-        return Holder.of(call.client().toString(), call.attempt(), floor);
+        return Holder.of(call.client().toString(), Integer.toUnsignedLong(call.attempt()), floor);
     }
 
     @Override

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 /** What a rerun finds when it takes its leases again. */
 class LeaseReplayTest {
     private static final int FIRST_RUN = 5;
-    private static final int RERUN = 900_000_000;
+    private static final int RERUN = 100_000;
+    private static final long RERUNS_SECOND = (1L << 32) + RERUN + 1;
 
     private Replica group = new Replica();
     private long calls;
@@ -29,7 +30,7 @@ class LeaseReplayTest {
 
         assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
         assertThat(call("release", 1, "ada")).isEqualTo(true);
-        assertThat(call("reacquire", "ada", RERUN + 1, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
         assertThat(group.answer(again)).isEqualTo(WAITING);
         call("release", 2, "ada");
         assertThat(group.answer(again)).isEqualTo(3L);
@@ -44,7 +45,7 @@ class LeaseReplayTest {
         Object others = call("acquire", 1);
 
         assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(1L);
-        long second = group.send(unnamed("reacquire", "ada", RERUN + 1, 2, 1));
+        long second = group.send(unnamed("reacquire", "ada", RERUNS_SECOND, 2, 1));
         assertThat(group.answer(second)).isEqualTo(WAITING);
         assertThat(group.restored().digest()).isEqualTo(group.digest());
         call("release", others);
@@ -57,8 +58,19 @@ class LeaseReplayTest {
         call("release", acquire(1), "ada");
         acquire(1);
 
-        assertThat(call("reacquire", "ada", RERUN + 1, 2, 1)).isEqualTo(2L);
+        assertThat(call("reacquire", "ada", RERUNS_SECOND, 2, 1)).isEqualTo(2L);
         assertThat(call("reacquire", "ada", RERUN, 1, 1)).isEqualTo(WAITING);
+    }
+
+    @Test
+    void soDoesOneThatItTookMillionsOfAttemptsAgo() {
+        call("init", 1);
+        call("release", acquire(1), "ada");
+        acquire(1);
+
+        long since = 5_000_000;
+        assertThat(call("reacquire", "ada", (since << 32) + FIRST_RUN + since, 1, 1))
+                .isEqualTo(WAITING);
     }
 
     @Test
