@@ -13,7 +13,7 @@ hides the other cluster from one client in 64, so a fleet fails loudly.
 
 **What has no fix.** A balancer that sends each client always to one cluster, as by a hash of its address, gives that client the very bytes
 that a single cluster would. The two clusters never hear of each other either. So nobody can notice, unless the worker is told which cluster
-is meant, which is what a namespace's token does.
+is meant, which is what a namespace's token does. `AddressesTest.twoClustersBehindABalancerThatKeepsEachClientToOneAreRefused` is expected to fail for it.
 
 **Cost.** Six more handshakes at the start of a client that has no such token and reaches its node through a balancer, a proxy, NAT or
 a name that resolves to another address than the node advertises.

@@ -25,6 +25,6 @@ zone. Those two were also a majority, so a call that the third lacked would have
 
 The pair is marked by making the newcomer's life even, which no life is. So memberships that older releases wrote read as they did.
 
-**Cost.** None measured. Outside a swap, counting acknowledgements takes one more test of a flag.
+**Cost.** It was not timed. Outside a swap, counting acknowledgements takes one more test of a flag.
 
 **Tests.** `ZoneStoriesTest`. The simulator's check of durability requires both majorities during a swap.

@@ -32,7 +32,7 @@ it says why, and the client fails every call.
 snapshot from just before the client's last call can be missed, since the home may have heard of only one sync. In a large cluster, the nodes that
 went back may not be among the three. Calls through a shortcut and Redis clients carry no watermarks.
 
-**Cost.** About 45 bytes before each batch of replies, when the disks have moved on.
+**Cost.** About 45 bytes before each batch of replies, when the disks have moved on. It was not timed.
 
 **Tests.** `DiskSnapshotStoriesTest`, of which `aNewClientGetsNoOldAnswer` is expected to fail, and Python's
 `test_a_client_that_has_seen_later_disks_is_refused` on real nodes.

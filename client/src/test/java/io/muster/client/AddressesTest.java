@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Connection;
 import io.muster.protocol.Status;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Addresses that lead elsewhere than they seem to: to two clusters, through a load balancer, or to nodes that have left. */
 class AddressesTest {
@@ -59,6 +61,19 @@ class AddressesTest {
         cluster.assertNothingSent();
 
         assertThat(failureOf(add)).isInstanceOf(DidNotHappenException.class).hasMessageContaining("two clusters");
+    }
+
+    @Test
+    @ExpectedToFail("Each client sees just what it would see of one cluster")
+    void twoClustersBehindABalancerThatKeepsEachClientToOneAreRefused() {
+        List<CompletableFuture<Long>> adds = new ArrayList<>();
+        for (String id : List.of("home", "other")) {
+            cluster.backends = List.of(welcomeFrom("a:1", id, NODES));
+            adds.add(balanced().pinned().build(cluster).counter("index").addAndGetAsync(1));
+            cluster.run(1000);
+        }
+
+        assertThat(adds).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test

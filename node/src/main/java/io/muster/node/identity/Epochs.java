@@ -55,6 +55,7 @@ public final class Epochs implements Peers.Header {
     private final PeerVerifier verifier;
     private final PeerSearch search;
     private final Rejoin rejoin;
+    private final FolderOrigin files;
     private final Verdicts verdicts;
     private final DiskProgress progress;
     private long ownWritesTold;
@@ -89,8 +90,8 @@ public final class Epochs implements Peers.Header {
         rejoin = new Rejoin(self.id(), clock, random, contacts, verifier, replicas, map);
         boolean hasRunBefore =
                 !own.history().past().isEmpty() || !upgrades.upgrade().own().isEmpty();
-        verdicts = new Verdicts(
-                self.id(), clock, hasRunBefore, new FolderOrigin(store, contents), contacts, replicas, map);
+        files = new FolderOrigin(store, contents);
+        verdicts = new Verdicts(self.id(), clock, hasRunBefore, files, contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
         progress = new DiskProgress(
                 self.id(), () -> Math.max(1, map.get().members().size()));
@@ -257,6 +258,7 @@ public final class Epochs implements Peers.Header {
     }
 
     public void beginShutdown() {
+        files.onStopping();
         ownTicket.beginShutdown();
     }
 

@@ -41,6 +41,11 @@ final class FolderOrigin {
         }
     }
 
+    /** A new segment gives away any copy of the running node, even one that is later written over the same files. */
+    void onStopping() {
+        store.rollLog();
+    }
+
     static void record(Store store) {
         store.saveRecord(KEY, creationTimeIn(store));
     }

@@ -5,19 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelResult;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Most of a group's machines boot from snapshots of their whole disks, which to the nodes is a power cut. */
+/** Most of a group goes back in time in ways that the nodes can hardly see, above all on snapshots of whole disks. */
 class DiskSnapshotStoriesTest extends Story {
+    /** With segments that these few calls do not fill. */
+    @Override
+    Setup setup() {
+        return new Setup(3).groups(1, 3);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aClientThatHasSeenTheLaterStateIsRefusedByAnyNode(int nextHome) {
@@ -41,11 +49,61 @@ class DiskSnapshotStoriesTest extends Story {
     void aNewClientGetsNoOldAnswer() {
         goBackOneCallOf(cluster.connect("witness", null));
 
-        CompletableFuture<Long> read =
-                cluster.connect("new", null).muster().counter(TAG + "trees").getAsync();
-        world.runFor(10 * SECOND);
+        assertANewClientReadsTwoOrNothing();
+    }
 
+    @Test
+    void copiesOfRunningNodesThatAreWrittenOverTheirFilesAfterACleanStopServeNothing() {
+        writeCopiesOverTheFilesAfter(Machine::stopGracefully);
+
+        assertANewClientReadsTwoOrNothing();
+    }
+
+    @Test
+    @ExpectedToFail("Every file keeps its creation time, as in a snapshot of the disk")
+    void norAfterACrash() {
+        writeCopiesOverTheFilesAfter(Machine::crash);
+
+        assertANewClientReadsTwoOrNothing();
+    }
+
+    @Test
+    @ExpectedToFail("They see three restarts and one lost disk, which must need no operator")
+    void twoFoldersLeftBehindServeNothingBesideAnEmptiedThird() {
+        add(1);
+        List<Machine> old = List.of(a, b);
+        old.forEach(Machine::abandon);
+        List<Machine> moved = old.stream().map(cluster::copyToNewMachine).toList();
+        moved.forEach(Machine::start);
+        add(1);
+        moved.forEach(Machine::abandon);
+        wipe(c);
+        cluster.forgetReplicas();
+        old.forEach(Machine::comeOutOfRetirement);
+        c.start();
+
+        assertANewClientReadsTwoOrNothing();
+    }
+
+    private void assertANewClientReadsTwoOrNothing() {
+        CompletableFuture<Long> read =
+                clientOf(a).muster().counter(TAG + "trees").getAsync();
+        world.runFor(10 * SECOND);
         assertThat(read.state() == Future.State.SUCCESS ? read.resultNow() : 2).isEqualTo(2);
+    }
+
+    private void writeCopiesOverTheFilesAfter(Consumer<Machine> stop) {
+        List<Machine> all = cluster.members();
+        add(1);
+        List<MemoryDisk.Copy> copies =
+                all.stream().map(machine -> machine.drive().disk().copy()).toList();
+        add(1);
+        all.forEach(stop);
+        within(20 * SECOND, () -> all.stream().allMatch(machine -> machine.running() == null));
+        all.forEach(Machine::cutPower);
+        all.forEach(machine -> machine.drive().disk().restoreInPlace(copies.get(machine.id()), true));
+        cluster.forgetReplicas();
+        all.forEach(Machine::start);
     }
 
     @Test
