@@ -11,5 +11,6 @@ piece, so that a batch of tasks with one call each still runs in one go. A piece
 or the pauses between tries would grow to a second.
 
 **Cost.** Consecutive deployed calls of one task take a few trips through the log each.
+On a busy machine, a task with 500 took 5.8 to 7.5 s, and 0.2 to 0.5 s before (six warm runs of each). Tasks with one each were no slower.
 
 **Tests.** `StagedDeployedCallsTest.aDeleteWaitsForTheCallBeforeIt` and `...noWriteIsMadeBehindARefusedOneOfItsTask`.

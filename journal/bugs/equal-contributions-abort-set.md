@@ -12,5 +12,6 @@ taken apart.
 when they are staged would leave a party that counts between that and the commit.
 
 **Cost.** Each task's vector goes through the log, where each node's total did. Merges into a map are still added up.
+On a busy machine, 192 contributions of 1 MiB from 48 workers took 1.5 to 5.5 s, and 0.8 to 1.1 s before (eight runs of each).
 
 **Tests.** `TaskStoriesTest.equalRepeatsOfContributionsPassBesideNewOnes`.

@@ -13,8 +13,12 @@ four times that with no check.
 reserve and otherwise waits. Applying with no check at all was rejected, since a key can be removed and its room filled before the commit.
 Bounding every write as if its key were new was rejected too, since each sparse merge into a long vector would hold megabytes.
 
+The home node had a smaller form of the fault: adding up two sparse merges made a dense sum of many times their size, and counted it
+afterwards. It keeps them apart when its batches have no room for that (`BatchWritesTest`).
+
 **Cost.** Every replica reads a merge's arguments twice, and staged merges hold more room. So a batch that finds no room is sent again in
 smaller ones, and a worker gets `FULL` only when its node has staged nothing for two seconds.
+On a busy machine, 192 tasks that merged 1 MiB each took 0.6 to 1.0 s, and 0.8 to 1.3 s before (six warm runs of each).
 
 **Tests.** `StagingTest.writesAreRefusedWhenStagedOrElseTakeNoMoreThanWasCounted` and
 `...aMergeWhoseKeyHasGoneSinceItWasStagedWaitsForRoom`; `StagedRoomStoriesTest.aSetThatFillsTheSmallestNodeGoesOnOnceThereIsRoom` and

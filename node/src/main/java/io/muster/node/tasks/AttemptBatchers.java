@@ -186,7 +186,7 @@ public final class AttemptBatchers {
     }
 
     BatchWrites newWrites() {
-        return new BatchWrites(heldBytes);
+        return new BatchWrites(heldBytes, maxBytes);
     }
 
     /** Whether batches must be sent on at once, for lack of memory. */

@@ -30,6 +30,8 @@ final class BatchWrites {
     /** What all the node's batches hold. */
     private final AtomicLong nodeBytes;
 
+    private final long maxNodeBytes;
+
     private record Place(int step, int slot) implements Comparable<Place> {
         @Override
         public int compareTo(Place other) {
@@ -37,7 +39,8 @@ final class BatchWrites {
         }
     }
 
-    BatchWrites(AtomicLong nodeBytes) {
+    BatchWrites(AtomicLong nodeBytes, long maxNodeBytes) {
+        this.maxNodeBytes = maxNodeBytes;
         this.nodeBytes = nodeBytes;
     }
 
@@ -55,7 +58,7 @@ final class BatchWrites {
                 atPlace = byPlace.computeIfAbsent(place, _ -> new SlotWrites());
                 gained += BYTES_PER_PLACE;
             }
-            gained += atPlace.add(write);
+            gained += atPlace.add(write, maxNodeBytes - nodeBytes.get() - gained);
         }
         bytes.addAndGet(gained);
         nodeBytes.addAndGet(gained);

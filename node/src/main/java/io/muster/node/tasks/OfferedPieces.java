@@ -177,7 +177,7 @@ public final class OfferedPieces {
                 otherAddresses.add(envelope.tag());
             }
             while (writes.hasMore()) {
-                long gained = gathered.add(AttemptWrite.readStaged(writes, slot));
+                long gained = gathered.add(AttemptWrite.readStaged(writes, slot), maxBytes - bytes);
                 weight += gained;
                 bytes += gained;
             }

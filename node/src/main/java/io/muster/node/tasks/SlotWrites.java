@@ -45,9 +45,12 @@ final class SlotWrites {
         }
 
         /** Returns the bytes gained, or {@link Long#MIN_VALUE} if the two do not go together. */
-        private synchronized long absorb(Partial more) {
+        private synchronized long absorb(Partial more, long spareBytes) {
             long most = Math.max(MOST_TOTAL_BYTES, more.growth(null) * 5 / 2); // Two layers, and a sparse third.
-            return total != null && weight <= most && total.absorb(more) ? weigh() : Long.MIN_VALUE;
+            boolean fits = total != null
+                    && weight <= most
+                    && total.growthOnAbsorbing(more) <= Math.max(spareBytes, weight + more.bytes());
+            return total != null && fits && total.absorb(more) ? weigh() : Long.MIN_VALUE;
         }
 
         private long weigh() {
@@ -73,12 +76,12 @@ final class SlotWrites {
         }
     }
 
-    /** Keeps none of the write's bytes. Returns how many it has gained. */
-    long add(AttemptWrite write) {
+    /** Keeps none of the write's bytes. Returns how many it has gained. Sparse sums become dense only if they fit. */
+    long add(AttemptWrite write, long spareBytes) {
         Partial partial = write.partial();
         Target target = partial == null ? null : new Target(write.object(), partial.target());
         Entry open = target == null ? null : totalFor(target, write.length());
-        long gained = open == null || partial == null ? Long.MIN_VALUE : open.absorb(partial);
+        long gained = open == null || partial == null ? Long.MIN_VALUE : open.absorb(partial, spareBytes);
         if (gained != Long.MIN_VALUE) {
             return gained;
         }

@@ -1,0 +1,41 @@
+package io.muster.node.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.objects.core.Arguments;
+import io.muster.protocol.ByteReader;
+import io.muster.protocol.ByteWriter;
+import io.muster.protocol.Operation;
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.Values;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BatchWritesTest {
+    private final Random random = new Random(1);
+
+    private byte[] sparseMerge(int key) {
+        int[] places = IntStream.range(0, 1500).map(i -> 6 * i).toArray();
+        ByteWriter out = Operation.begin(new ByteWriter(), "map", "m", "merge");
+        Values.write(out, "k" + key);
+        Values.write(
+                out,
+                new SparseDoubles(
+                        10_000,
+                        places,
+                        random.doubles(places.length).map(x -> 1 / x).toArray()));
+        return out.toArray();
+    }
+
+    @Test
+    void sparseMergesBecomeDenseSumsOnlyWhileTheNodeHasRoom() {
+        ByteWriter attempt = new ByteWriter();
+        Values.write(
+                attempt,
+                IntStream.range(0, 200).mapToObj(i -> sparseMerge(i / 2)).toList());
+        BatchWrites writes = new AttemptBatchers(() -> 0, 1 << 20).newWrites();
+        writes.add(AttemptWrite.readAll(new Arguments("finish", new ByteReader(attempt.toArray())), 4 << 20));
+        assertThat(writes.bytes()).isLessThan(2L * attempt.size());
+    }
+}
