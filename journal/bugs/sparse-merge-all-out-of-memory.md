@@ -8,7 +8,7 @@ each start.
 **Cause.** The pass that checks every key unpacked each stored value, and kept all the copies and old values until the call ended.
 
 **Fix.** Each pass makes its steps anew, so one copy exists at a time. No result changes, so logs that already hold such a call replay.
-An open snapshot could keep the same second copy, so one that would keep 64 MiB more than the free room gives itself up at once, and
+An open snapshot could keep the same second copy, so one that would keep 48 MiB more than the free room gives itself up at once, and
 begins again with the changes held.
 
 **Cost.** A value that has never been merged into is unpacked twice. With 1,000 keys of 128 doubles, no slowdown showed through the

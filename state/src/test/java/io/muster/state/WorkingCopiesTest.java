@@ -14,6 +14,7 @@ import io.muster.protocol.SparseDoubles;
 import io.muster.protocol.SparseLongs;
 import io.muster.protocol.Values;
 import io.muster.state.api.GroupState;
+import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -28,12 +29,17 @@ import org.junit.jupiter.params.provider.EnumSource;
  * version 3, since a log of that release may hold them already.
  */
 class WorkingCopiesTest {
-    private static final int HEAP_MEBIBYTES = 72;
-
     enum Story {
-        SPARSE_MERGE_INTO_EVERY_STORED_VECTOR,
-        WIDE_MERGE_THAT_MEETS_A_NAN,
-        SPARSE_CONTRIBUTION_THAT_WRAPS
+        SPARSE_MERGE_INTO_EVERY_STORED_VECTOR(72),
+        THE_SAME_UNDER_AN_OPEN_SNAPSHOT(200),
+        WIDE_MERGE_THAT_MEETS_A_NAN(72),
+        SPARSE_CONTRIBUTION_THAT_WRAPS(72);
+
+        final int heapMebibytes;
+
+        Story(int heapMebibytes) {
+            this.heapMebibytes = heapMebibytes;
+        }
     }
 
     @ParameterizedTest
@@ -41,7 +47,7 @@ class WorkingCopiesTest {
     void itFitsTheHeap(Story story) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx" + HEAP_MEBIBYTES + "m",
+                        "-Xmx" + story.heapMebibytes + "m",
                         "-XX:+UseG1GC",
                         "-XX:ActiveProcessorCount=2",
                         "-cp",
@@ -64,18 +70,23 @@ class WorkingCopiesTest {
             Child child = new Child();
             child.group.state.follow(LogRules.VERSION_3);
             switch (Story.valueOf(arguments[0])) {
-                case SPARSE_MERGE_INTO_EVERY_STORED_VECTOR -> child.mergeSparsely();
+                case SPARSE_MERGE_INTO_EVERY_STORED_VECTOR -> child.mergeSparsely(44, false);
+                case THE_SAME_UNDER_AN_OPEN_SNAPSHOT -> child.mergeSparsely(115, true);
                 case WIDE_MERGE_THAT_MEETS_A_NAN -> child.mergeWidely();
                 case SPARSE_CONTRIBUTION_THAT_WRAPS -> child.wrap();
             }
         }
 
-        private void mergeSparsely() {
+        private void mergeSparsely(int keys, boolean isFullAndSaving) {
             int length = 1 << 17;
             Map<String, SparseDoubles> update = new HashMap<>();
-            for (int key = 0; key < 44; key++) {
+            for (int key = 0; key < keys; key++) {
                 group.send(next("map", "set", "k" + key, new double[length]));
                 update.put("k" + key, new SparseDoubles(length, new int[] {1}, new double[] {0.5}));
+            }
+            if (isFullAndSaving) {
+                group.state.allow(new Room(1L << 40, 4 << 20, 8 << 20, false, LogRules.VERSION_3));
+                group.state.freeze();
             }
             assertThat(group.call(next("map", "merge-all", update))).isNull();
         }

@@ -90,6 +90,14 @@ public interface LiveObject {
     /** A state fixed at one instant. An object has at most one open at a time. */
     interface Saved {
         /**
+         * How much more a snapshot may come to keep before its node can next look and hold calls back. A few bytes of
+         * sparse vectors can change all that a node holds.
+         */
+        static long mostKeptAtOnce(long freeBytes) {
+            return Math.min(Math.max(0, freeBytes), Long.MAX_VALUE / 2) + (48 << 20);
+        }
+
+        /**
          * Writes the next part, of about 256 KiB at most unless one value is larger, and returns whether more follow.
          * Equal states give equal parts, however they were reached: replicas compare them.
          */

@@ -33,6 +33,8 @@ final class MapSnapshot implements LiveObject.Saved {
     private @Nullable Key passed;
     private int entriesLeft;
     private long keptBytes;
+    private long mostKeptBytes = Long.MAX_VALUE;
+    private boolean spoilt;
 
     /** The value of {@link #passed}, if it is too large for one part and has more pieces, and where the next begins. */
     private @Nullable Object unfinished;
@@ -93,10 +95,27 @@ final class MapSnapshot implements LiveObject.Saved {
             keptBytes += heapBytesOf(key, old);
         }
         keepsUnfinished |= unfinished != null && key.compareTo(Objects.requireNonNull(passed)) == 0;
+        if (keptBytes > mostKeptBytes) {
+            spoilt = true;
+            oldValues.clear();
+            keptBytes = 0;
+            abandon();
+        }
+    }
+
+    /** Before a call that may change many keys. The limit lasts until the node next looks. */
+    void limitByRoom(long freeBytes) {
+        mostKeptBytes = keptBytes + LiveObject.Saved.mostKeptAtOnce(freeBytes);
+    }
+
+    @Override
+    public boolean isSpoilt() {
+        return spoilt;
     }
 
     @Override
     public long keptBytes() {
+        mostKeptBytes = Long.MAX_VALUE;
         return keptBytes + (unfinished != null && keepsUnfinished ? StoredValues.heapBytes(unfinished) : 0);
     }
 

@@ -59,6 +59,6 @@ final class MergeGrowth {
     void admit(Entries map, int keys, Invocation call) {
         map.checkRoom(newKeys, weight, call.rules());
         call.grew(weight);
-        map.beforeChanging(keys);
+        map.beforeChanging(keys, call.freeBytes());
     }
 }

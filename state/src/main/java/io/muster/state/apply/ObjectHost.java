@@ -47,6 +47,7 @@ public final class ObjectHost implements Invocation {
 
     private static final byte[] NO_BYTES = {};
     private static final int LARGE_RESULT_BYTES = 64 << 10;
+    private static final int LARGE_OBJECT_BYTES = 32 << 10;
     private static final long NOT_PARKED = -1;
     private static final int RELEASED_TOGETHER = 64;
 
@@ -156,6 +157,9 @@ public final class ObjectHost implements Invocation {
             combined = null;
             arguments.wrap(total.array(), total.position(), total.remaining());
             invoke(target, Combiner.METHOD);
+        }
+        if (target.weight >= LARGE_OBJECT_BYTES) {
+            snapshots.limitByRoom(freeBytes());
         }
         applyTimer();
     }

@@ -2,6 +2,7 @@ package io.muster.state.namespace;
 
 import static io.muster.protocol.Invariants.invariant;
 
+import io.muster.objects.core.LiveObject;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.PackedLongs;
 import io.muster.state.api.GroupState;
@@ -76,6 +77,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     private final NavigableMap<Long, Long> droppedBytes = new TreeMap<>();
 
     private long keptBytes;
+    private long reportedBytes;
     private boolean spoilt;
     private long cursor;
     private long reachedNamespace;
@@ -154,7 +156,17 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
     @Override
     public long keptBytes() {
         askChanged();
+        reportedBytes = keptBytes;
         return closed ? 0 : keptBytes;
+    }
+
+    @Override
+    public void limitByRoom(long freeBytes) {
+        askChanged();
+        if (spoilt || keptBytes - reportedBytes > LiveObject.Saved.mostKeptAtOnce(freeBytes)) {
+            spoilt = true;
+            abandon();
+        }
     }
 
     @Override

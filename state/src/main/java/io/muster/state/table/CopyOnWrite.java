@@ -18,6 +18,9 @@ public final class CopyOnWrite {
 
         void onRemoved(Item item);
 
+        /** Spoils it, if it has come to keep more than the room allows since its node last asked. */
+        void limitByRoom(long freeBytes);
+
         void onDropped(long namespace, long bytes);
     }
 
@@ -59,6 +62,13 @@ public final class CopyOnWrite {
     public void onRemoved(Item item) {
         if (open != null) {
             open.onRemoved(item);
+        }
+    }
+
+    /** Follows a call that has changed a large object. */
+    public void limitByRoom(long freeBytes) {
+        if (open != null) {
+            open.limitByRoom(freeBytes);
         }
     }
 

@@ -14,6 +14,7 @@ import io.muster.state.Caller;
 import io.muster.state.Inbox;
 import io.muster.state.Replica;
 import io.muster.state.api.GroupState;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomTest {
@@ -313,6 +316,29 @@ class RoomTest {
         group.send(named("w", 1).call("allreduce", "a", "reduce", 2, 0, 0, "sum", longest));
 
         assertThat(group.answer(waiting)).isEqualTo(Status.ABORTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSnapshotGivesUpRatherThanKeepASecondCopyOfAFullNode(boolean inOneCall) {
+        Map<String, SparseLongs> update = new HashMap<>();
+        List<CallView> merges = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            String map = inOneCall ? "m" : "m" + i;
+            group.send(generated(1, i + 1).call("map", map, "merge", "k" + i, ONE_MIB));
+            update.put("k" + i, ONE_MIB);
+            merges.add(generated(2, i + 1).call("map", map, "merge", "k" + i, ONE_MIB));
+        }
+        allow(new Room(PLENTY, MIB, 2 * MIB, false));
+        GroupState.Snapshot snapshot = group.state.freeze();
+
+        (inOneCall ? List.of(generated(2, 1).call("map", "m", "merge-all", update)) : merges)
+                .forEach(call -> assertThat(group.call(call)).isNull());
+
+        assertThat(snapshot.isSpoilt()).isTrue();
+        assertThat(snapshot.keptBytes()).isLessThan(MIB);
+        snapshot.abandon();
+        assertThat(group.restored().digest()).isEqualTo(group.digest());
     }
 
     @Test
