@@ -15,9 +15,11 @@ left-out replica is down. Its files stay, as do those of a parent that it needs,
 | Catch the error and go on | Netty swallows it on other threads, so the node would run half dead. |
 | Count any two deaths in a start | Kills look the same, and a restart in a hurry would cost a replica. |
 | Drop groups by the estimate alone, with no death | It would take groups from a node that can in fact hold them. |
+| Count a death by the limit alone | The simulator's nodes, whose limits are tiny beside their heaps, lost groups after two kills. The data must also be over half the heap. |
 | Treat the group as damaged | On all three nodes at once, only `salvage` could bring it back. |
 
-**What is left.** Deaths that are under 1.4 times the limit and never at the same step are not recognised.
+**What is left.** Deaths that are under 1.4 times the limit and never at the same step are not recognised. A node that can bear more than
+that, and is twice killed within 10 s of its start, leaves groups out without need.
 
 **Cost.** The log is not freed while a group is left out, and the other groups are saved every few seconds so that a restart does not replay what
 was deleted. A start writes a few words of memory for each entry.

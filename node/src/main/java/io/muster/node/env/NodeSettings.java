@@ -62,6 +62,10 @@ public record NodeSettings(
         return queuedBytes < 8 << 10 ? 1 << 20 : (int) Math.min(queuedBytes / 8, 1 << 20);
     }
 
+    public long halfHeapBytes() {
+        return stateBytes + LARGE_CALL_BYTES;
+    }
+
     /** The largest frame that this heap could ever take. */
     public int largestFrameBytes() {
         long payload = Math.clamp(largestCallBeside(0), Limits.MODEST_PAYLOAD_BYTES, Limits.MAX_PAYLOAD_BYTES);

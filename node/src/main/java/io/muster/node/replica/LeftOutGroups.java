@@ -31,6 +31,10 @@ final class LeftOutGroups {
 
     private final ReplicaServices services;
     private final Replicas groups;
+
+    /** More than a node ever takes, and than half its heap. A death with less was of something else. */
+    private final long deadlyBytes;
+
     private final NavigableMap<Integer, LeftOut> leftOut = new TreeMap<>();
 
     /** Of all replicas, as far as what the start found has been applied. */
@@ -44,6 +48,8 @@ final class LeftOutGroups {
     LeftOutGroups(ReplicaServices services, Replicas groups) {
         this.services = services;
         this.groups = groups;
+        deadlyBytes =
+                Math.max(services.memory().mostBytes(), services.settings().halfHeapBytes());
         starts = new FailedStarts(
                 services.store().startNote(), services.settings().stateBytes());
     }
@@ -85,7 +91,7 @@ final class LeftOutGroups {
 
     /** Whether nothing more should be applied before {@link #makeRoom}. */
     boolean needsRoom() {
-        return notedOverfull && loadedBytes > services.memory().mostBytes() && starts.wereOverfull();
+        return notedOverfull && loadedBytes > deadlyBytes && starts.wereOverfull();
     }
 
     /** Returns false if the snapshot that is being read, which holds so much by now, is the one that must go. */
@@ -140,7 +146,7 @@ final class LeftOutGroups {
     }
 
     private boolean noteIfOverfull(long readBytes) {
-        boolean overfull = loadedBytes + readBytes > services.memory().mostBytes();
+        boolean overfull = loadedBytes + readBytes > deadlyBytes;
         if (overfull) {
             notedOverfull = true;
             overfullAt = services.clock().now();

@@ -17,9 +17,9 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.state.core.Slots;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** C's folder holds what its heap cannot take. */
@@ -96,7 +96,7 @@ class LeftOutGroupsTest extends Story {
     @ValueSource(booleans = {false, true})
     void aNodeThatDiesWithTooMuchDataStartsWithoutItsLargestGroups(boolean fromSnapshots) {
         for (int i = 0; i < GROUPS * 5; i++) {
-            assertReturns(writer.call(ModelRequest.of("value", tagOf(i % GROUPS) + i, "set", new byte[100_000])), null);
+            assertReturns(writer.follow(writer.muster().callAsync("greedy", tagOf(i % GROUPS) + i, "add")), 1L);
         }
         for (int i = 0; fromSnapshots && i < 10; i++) {
             assertReturns(writer.call(ModelRequest.of("value", tagOf(0), "set", new byte[900_000])), null);
@@ -104,18 +104,19 @@ class LeftOutGroupsTest extends Story {
         resultOf(writer.call(ModelRequest.of("value", tagOf(0), "delete")));
         world.runFor(10 * SECOND);
         assertThat(c.running().store().snapshotBytes(groupOfObjects()) > 0).isEqualTo(fromSnapshots);
-        setup.stateBytes(MIB);
+        setup.stateBytes(100 * MIB);
         for (int start = 0; start < 3; start++) {
             assertThat(c.running().status().absences()).isEmpty();
             restart(c);
             world.runFor(2 * SECOND);
         }
-        assertThat(bytesOn(c)).isBetween((long) MIB / 2, 3L * MIB / 2);
+        assertThat(bytesOn(c)).isBetween(50L * MIB, 140L * MIB);
         assertThat(c.running().status().absences()).hasSize(2);
 
         for (int i = 0; i < GROUPS * 5; i++) {
             if (c.replica(i % GROUPS * Slots.COUNT / GROUPS).isPresent()) {
-                assertReturns(writer.call(ModelRequest.of("value", tagOf(i % GROUPS) + i, "delete")), true);
+                assertReturns(
+                        writer.follow(writer.muster().callAsync("greedy", tagOf(i % GROUPS) + i, "delete")), true);
             }
         }
         world.runFor(20 * SECOND);
@@ -123,15 +124,16 @@ class LeftOutGroupsTest extends Story {
         untilHealthy();
     }
 
-    @Test
-    void aNodeThatBoreItsDataLeavesNothingOut() {
-        IntStream.range(0, 20)
-                .forEach(i ->
-                        assertReturns(writer.call(ModelRequest.of("value", "v" + i, "set", new byte[100_000])), null));
-        setup.stateBytes(MIB);
+    @ParameterizedTest
+    @CsvSource({"20, 100, 15", "2, 1, 2"})
+    void aNodeThatBoreItsDataOrHadHeapToSpareLeavesNothingOut(int objects, long limitMib, long secondsRun) {
+        for (int i = 0; i < objects; i++) {
+            assertReturns(writer.follow(writer.muster().callAsync("greedy", "g" + i, "add")), 1L);
+        }
+        setup.stateBytes(limitMib * MIB);
         for (int start = 0; start < 4; start++) {
             restart(c);
-            world.runFor(15 * SECOND);
+            world.runFor(secondsRun * SECOND);
             assertThat(c.running().status().absences()).noneMatch(Absence::isLeftOut);
         }
     }
@@ -193,7 +195,7 @@ class LeftOutGroupsTest extends Story {
 
         @Override
         public long bytes() {
-            return 16;
+            return 10 * MIB;
         }
     }
 }
