@@ -226,4 +226,21 @@ class ClosingTest {
         muster.close();
         assertThat(cluster.next().call().operation()).isEqualTo("queue jobs put [job]");
     }
+
+    @Test
+    void aRerunThatGaveUpWaitingForItsOldLeaseHoldsNothing() {
+        Muster ada = threeNodes().clientName("ada").build(cluster);
+        var acquire = ada.semaphore("lock").acquireAsync(1);
+        cluster.next().refuse(Status.CONFIRM, "7");
+        cluster.next();
+        acquire.cancel(false);
+
+        Received last = cluster.next();
+        assertThat(last.call().view().waitLimitMillis()).isZero();
+        assertThat(last.call().view().isWithdrawal()).isFalse();
+        last.refuse(Status.WAIT_LIMIT);
+        ada.close();
+        assertThat(cluster.connections).allMatch(connection -> connection.closed);
+        assertThat(cluster.reported).isEmpty();
+    }
 }

@@ -305,12 +305,19 @@ final class Call {
     }
 
     private int flags() {
-        return (retry ? CallHeader.RETRY : 0) | (withdrawing ? CallHeader.WITHDRAW : 0);
+        return (retry ? CallHeader.RETRY : 0) | (withdrawing && !asksForLease() ? CallHeader.WITHDRAW : 0);
+    }
+
+    /** A {@code reacquire} is ended by its limit alone, since only that answer shows that the lease is not held. */
+    private boolean asksForLease() {
+        return identity == Identity.GENERATED
+                && effect() == MethodEffect.CHANGE
+                && payload.current().takes();
     }
 
     private long limitMillis(long now) {
-        if (withdrawing && identity == Identity.GENERATED && isDeployedWait()) {
-            return 0; // Only its limit can end such a wait.
+        if (withdrawing && identity == Identity.GENERATED && (isDeployedWait() || asksForLease())) {
+            return 0; // Only its limit can end a deployed wait.
         }
         return waitLimitAt == NEVER ? CallHeader.NO_WAIT_LIMIT : Math.max(0, waitLimitAt - now + MILLIS - 1) / MILLIS;
     }

@@ -137,6 +137,12 @@ final class Closing {
         if (call.isNamed() && call.request != null && result.settles(call)) {
             accountedFor(call);
         }
+        if (call.withdrawing
+                && (status == Status.WAIT_LIMIT || status == Status.DELETED)
+                && questions.containsKey(call)) {
+            unconfirmed.remove(questions.get(call));
+            leftWaiting.remove(questions.get(call));
+        }
         if (status == Status.DROPPED || status == Status.NO_NAMESPACE) {
             givingBack.remove(call);
         } else if (call.request == null && givingBack.remove(call)) {

@@ -56,6 +56,6 @@ public final class ChainedCalls {
     private static Object keyOf(CallView call) {
         int length = call.isChange() ? 0 : call.end() - call.operationOffset();
         ByteBuffer operation = ByteBuffer.wrap(call.bytes(), call.operationOffset(), length);
-        return List.of(call.namespace(), call.client().toString(), call.position(), operation);
+        return List.of(call.namespace(), call.client().toString(), call.name().toString(), call.position(), operation);
     }
 }
