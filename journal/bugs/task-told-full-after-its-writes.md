@@ -13,6 +13,8 @@ full node allows, as its lease replaces one that has ended. The worker is then r
 
 A `finish` that is sent again can also find the room taken by its own first copy. So before a node answers `FULL`, it asks the set whether
 the task is won. A first copy that a frozen node commits after that still counts, once, though its worker was told `FULL`.
+That is open: a batch names its tasks but not its workers, so the set cannot rule out one worker's earlier copies.
+`StagedRoomStoriesTest.aFinishThatIsToldFullIsNeverCommittedByAnEarlierCopy` is expected to fail.
 
 **Cost.** One more round trip before a waiting worker hears of an abort.
 

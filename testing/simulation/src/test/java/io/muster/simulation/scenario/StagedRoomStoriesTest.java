@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On unequal heaps and nearly full nodes, a finished set equals one run of each task, and no set is aborted. */
 class StagedRoomStoriesTest extends TaskStory {
@@ -123,6 +124,28 @@ class StagedRoomStoriesTest extends TaskStory {
         assertReturns(raw(worker, "finish", 2, 0, 0, writes), true);
         claim(worker, 2, 0);
         assertThat(resultOf(raw(worker, "finish", 2, 0, 1, writes)).status()).isEqualTo(Status.FULL);
+    }
+
+    @Test
+    @ExpectedToFail("the frozen node commits the first copy, whose staged writes took the room")
+    void aFinishThatIsToldFullIsNeverCommittedByAnEarlierCopy() {
+        limit(a, 6 << 20);
+        claim(clientOnlyOf(b), 2, 0);
+        List<byte[]> writes = List.of(Operations.encode("value", SUM, "set", new byte[1_800_000]));
+        raw(clientOnlyOf(c), "finish", 2, 0, 0, writes);
+        until(a, Moment.WRITES_STAGED);
+        Runnable thaw = c.pause();
+        valueOf(clientOnlyOf(b).muster().value(ON_A + "filler").setAsync(new byte[1_000_000]));
+        world.runFor(SECOND);
+        Status second =
+                resultOf(raw(clientOnlyOf(b), "finish", 2, 0, 0, writes)).status();
+        thaw.run();
+        world.runFor(2 * SECOND);
+
+        boolean written = valueOf(clientOnlyOf(b).muster().value(SUM).getAsync()) != null;
+        assertThat(second == Status.FULL && written)
+                .as("told FULL, yet written")
+                .isFalse();
     }
 
     @Test
