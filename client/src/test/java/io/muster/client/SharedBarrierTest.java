@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Anonymous parties that share a client. Only one thread runs at a time. */
 class SharedBarrierTest {
@@ -47,6 +48,25 @@ class SharedBarrierTest {
         cluster.next().answer(Map.of("round", 1));
         assertThat(resumed.join()).isZero();
         assertThat(nextRound).isNotDone();
+    }
+
+    @Test
+    @ExpectedToFail("a party is known by its thread, so one that moves to another's gets that one's release")
+    void aPartyThatHasPassedMayGoOnInThePoolThreadOfOneThatPaused() {
+        ExecutorService adasThread = newThread();
+        var late = blockOn(adasThread);
+        Received adas = cluster.next();
+        cluster.run(1500);
+        var passed = blockOn(newThread());
+        Received bobs = cluster.next();
+        cluster.run(1000);
+        late.handle((round, failure) -> failure).join();
+        adas.answer(0);
+        bobs.answer(0);
+        passed.join();
+
+        blockOn(adasThread);
+        assertThat(cluster.next().call().operation()).isEqualTo("barrier step await [3]");
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VanishedTakerStoriesTest extends Story {
     private static final ModelRequest TAKE = ModelRequest.of("queue", TAG + "jobs", "take");
@@ -26,6 +27,14 @@ class VanishedTakerStoriesTest extends Story {
     void aTakeLapsesWithinHalfASecondOfTheEndOfItsConnection() {
         taker(b).kill();
         world.runFor(500 * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
+    @ExpectedToFail("for 200 ms a taker that has died cannot be told from one that is changing nodes")
+    void anItemThatIsPutJustAfterATakersDeathIsKept() {
+        taker(b).kill();
+        world.runFor(50 * MILLISECOND);
         assertThatNobodyTakes();
     }
 
