@@ -1,5 +1,6 @@
 package io.muster.node.identity;
 
+import io.muster.node.env.NodeClock;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
@@ -18,7 +19,11 @@ public final class DiskProgress {
     /** With this node, as many as a group has replicas. A reply comes from a peer that was heard a moment before. */
     private static final int PEERS_TOLD = 2;
 
+    /** Longer than the gap at which nodes that share a group ask after each other. */
+    private static final long SILENT_MILLIS = 3000;
+
     private final int self;
+    private final NodeClock clock;
     private final IntSupplier clusterSize;
     private final Map<Integer, Folder> folders = new ConcurrentHashMap<>();
 
@@ -27,11 +32,25 @@ public final class DiskProgress {
 
     private volatile byte[] latest = {};
 
-    private record Folder(DiskHistory history, boolean counts) {}
+    /** The process that this node has accepted for some node. Another may have followed it unnoticed. */
+    private static final class Folder {
+        final DiskHistory history;
+        volatile boolean counts;
+        volatile long heardAt;
+        volatile long aliveAt;
+
+        /** When a client first told of a later epoch of its node. */
+        volatile long overtakenAt = Long.MAX_VALUE;
+
+        Folder(DiskHistory history) {
+            this.history = history;
+        }
+    }
 
     private record Reached(int node, Watermark watermark) {}
 
-    DiskProgress(int self, IntSupplier clusterSize) {
+    DiskProgress(int self, NodeClock clock, IntSupplier clusterSize) {
+        this.clock = clock;
         this.self = self;
         this.clusterSize = clusterSize;
     }
@@ -59,25 +78,50 @@ public final class DiskProgress {
         int old = 0;
         int counting = 0;
         for (int i = open.size() - 1; i >= 0; i--) {
-            Folder folder = folders.get(open.get(i).node);
-            if (folder != null && folder.history.covers(open.get(i).watermark)) {
+            Reached seen = open.get(i);
+            Folder folder = folders.get(seen.node);
+            if (folder != null && folder.history.covers(seen.watermark)) {
                 open.remove(i);
-            } else if (folder != null) {
+            } else if (folder != null && (seen.node == self || clock.now() - folder.heardAt < SILENT_MILLIS)) {
                 old++;
-                counting += folder.counts ? 1 : 0;
+                counting += runsAfter(seen, folder) && folder.counts ? 1 : 0;
             }
         }
         int tooMany = old == 0 ? 1 : Math.min(2, clusterSize.getAsInt());
         return counting >= tooMany ? Status.CONFLICT : old >= tooMany ? Status.NOT_SENT : Status.OK;
     }
 
-    /** Whether the accepted folder is trusted in its groups. */
-    void onStanding(int node, boolean counts) {
-        folders.computeIfPresent(node, (_, folder) -> new Folder(folder.history, counts));
+    /** An earlier epoch than the client has seen is only this node's old news, unless it has answered since. */
+    private boolean runsAfter(Reached seen, Folder folder) {
+        if (seen.node == self
+                || folder.history.current().number() >= seen.watermark.epoch().number()) {
+            return true;
+        }
+        folder.overtakenAt = Math.min(folder.overtakenAt, clock.now());
+        return folder.aliveAt > folder.overtakenAt;
+    }
+
+    /**
+     * @param counts whether the accepted folder is trusted in its groups
+     * @param aliveAt a time after which its process still ran
+     */
+    void onStanding(int node, boolean counts, long aliveAt) {
+        Folder folder = folders.get(node);
+        if (folder != null) {
+            folder.counts = counts;
+            folder.aliveAt = aliveAt;
+        }
+    }
+
+    void onHeard(int node) {
+        Folder folder = folders.get(node);
+        if (folder != null) {
+            folder.heardAt = clock.now();
+        }
     }
 
     void onAccepted(int node, DiskHistory history) {
-        folders.put(node, new Folder(history, false));
+        folders.put(node, new Folder(history));
     }
 
     void onDurable(int node, Epoch epoch, long writes) {

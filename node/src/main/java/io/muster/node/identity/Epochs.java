@@ -94,7 +94,7 @@ public final class Epochs implements Peers.Header {
         verdicts = new Verdicts(self.id(), clock, hasRunBefore, files, contacts, replicas, map);
         search = new PeerSearch(self, contacts, replicas, clock.now());
         progress = new DiskProgress(
-                self.id(), () -> Math.max(1, map.get().members().size()));
+                self.id(), clock, () -> Math.max(1, map.get().members().size()));
         progress.onAccepted(self.id(), own.history());
     }
 
@@ -141,6 +141,7 @@ public final class Epochs implements Peers.Header {
             peer.writesTold = writes;
             progress.onDurable(peer.id, history.current(), writes);
         }
+        progress.onHeard(peer.id);
     }
 
     /** Whether the two processes have accepted each other. If not, they set about it. */
@@ -172,7 +173,9 @@ public final class Epochs implements Peers.Header {
             case Claim claim
             when claim.query().asker() == nonce -> {
                 verifier.judge(peer, origin.address, claim, own.history());
-                progress.onStanding(peer.id, peer.isEstablished());
+                if (peer.writesTold > 0) {
+                    progress.onStanding(peer.id, peer.isEstablished(), peer.aliveAt);
+                }
                 if (peer.nonce() == origin.senderNonce && origin.receiverNonce == nonce) {
                     peer.upheldUsAt = Math.max(peer.upheldUsAt, claim.query().clusterTime());
                 }
@@ -356,7 +359,7 @@ public final class Epochs implements Peers.Header {
         if (isRecognised() && replicas.areAllTrusted()) {
             own.trim();
         }
-        progress.onStanding(self, replicas.isDiskProven());
+        progress.onStanding(self, replicas.isDiskProven(), clock.now());
         if (replicas.isDiskProven()) {
             own.onUpheld(contacts.allBut(self, replicas.partners()).stream()
                     .mapToLong(peer -> peer.upheldUsAt)

@@ -45,6 +45,28 @@ class DiskSnapshotStoriesTest extends Story {
     }
 
     @Test
+    void soIsOneThatSawTheNodesSeveralRestartsLater() {
+        add(1);
+        List<Machine> all = cluster.members();
+        List<MemoryDisk.Copy> snapshots =
+                all.stream().map(machine -> machine.drive().disk().copy()).toList();
+        SimulatedClient witness = cluster.connect("witness", null);
+        for (int added = 2; added <= 4; added++) {
+            all.forEach(this::restart);
+            assertReturns(witness.call(ADD), added);
+        }
+        all.forEach(Machine::cutPower);
+        all.forEach(machine -> machine.drive().disk().restoreSnapshot(snapshots.get(machine.id())));
+        cluster.forgetReplicas();
+        all.forEach(Machine::start);
+
+        CompletableFuture<Long> read = witness.muster().counter(TAG + "trees").getAsync();
+        within(30 * SECOND, read::isDone);
+
+        assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
+    }
+
+    @Test
     @ExpectedToFail("Nothing tells the snapshots from a power cut, so a new client is served from them")
     void aNewClientGetsNoOldAnswer() {
         goBackOneCallOf(cluster.connect("witness", null));

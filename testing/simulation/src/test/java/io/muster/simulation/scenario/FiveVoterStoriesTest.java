@@ -9,12 +9,37 @@ import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FiveVoterStoriesTest extends Story {
     @Override
     Setup setup() {
         return new Setup(5).groups(1, 5);
+    }
+
+    @Test
+    void aNodeThatHasMissedTwoRestartsDoesNotTakeItsOldNewsForAClusterThatWentBack() {
+        Machine behind = cluster.machineOf(4);
+        world.runFor(5 * SECOND);
+        SimulatedClient client = cluster.connect(
+                "client",
+                cluster.builder()
+                        .addresses(List.of(a.address(), behind.address()))
+                        .pinned(),
+                null);
+        behind.hideFromClients(10 * SECOND);
+        network.drop(between(a, behind).or(between(b, behind)));
+        Stream.of(a, b).forEach(this::restart);
+        Cut onlyB = network.drop(between(a, cluster.machineOf(3)));
+        for (int added = 1; added <= 5; added++) {
+            assertReturns(client.call(ADD), added);
+        }
+        onlyB.heal();
+
+        a.crash();
+
+        assertReturns(client.call(ADD), 6);
     }
 
     @Test
