@@ -3,8 +3,8 @@ package io.muster.cli.data;
 import io.muster.cli.common.ClusterOptions;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Json;
-import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -220,11 +221,11 @@ public final class CallCommand implements Callable<Integer> {
             return DeployedType.in(new Ranges(asker).read(slot, slot + 1, "types")).stream()
                     .anyMatch(deployed -> deployed.name().equals(type)
                             && "waits".equals(deployed.methods().get(method)));
-        } catch (DidNotHappenException refused) {
-            if (refused.status() != Status.DENIED) {
-                throw refused;
+        } catch (CompletionException failure) {
+            if (failure.getCause() instanceof MusterException refused && refused.status() == Status.DENIED) {
+                return true; // A worker's token may not look at types.
             }
-            return true; // A worker's token may not look at types.
+            throw failure;
         }
     }
 
