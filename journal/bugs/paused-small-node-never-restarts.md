@@ -12,6 +12,9 @@ when they were sent.
 refused entries are still uncommitted after 2 s, the group cannot go on without this replica, so it takes them. Without that, a small
 node and one dead peer could stop a group for good over a trivial call.
 
+A refusal also pauses the follower's rejections for 50 ms. Without that, the rest of the window is rejected and sent again at once,
+over and over.
+
 Two suspicions of the same kind were real. Entries copied during a recovery were not screened at all; a replica that cannot bear them
 now asks for a snapshot. And a disk that hung kept the backlog of every download that was begun again; an abandoned file now lets go of
 its chunks at once, and a node runs only a few downloads at a time.

@@ -60,6 +60,9 @@ public final class GroupReplica {
     long wantedSavedIndex;
     boolean hasLeftOutChild;
 
+    /** For {@link MissedEntries}. */
+    long refusesEntriesUntil;
+
     private final ReplicaServices services;
     private final Replicas groups;
     private final LongCalls longCalls;

@@ -22,6 +22,12 @@ final class MissedEntries {
     /** If the others have not committed refused entries by then, they cannot, and refusing would stop the group. */
     private static final long NEEDED_AFTER_MILLIS = 2000;
 
+    /** Entries that stay uncommitted for longer do not keep other groups out. */
+    private static final long LONGEST_COUNTED_MILLIS = 5000;
+
+    /** After a refusal, so long goes by before the primary is told to send again. */
+    private static final long PAUSE_MILLIS = 50;
+
     // How many primaries' queues may wait for the disk.
     private static final int UNSYNCED_QUEUES = 8;
     private static final int UNSYNCED_QUEUES_IN_STALL = 2;
@@ -37,13 +43,14 @@ final class MissedEntries {
         final GroupReplica group;
         final long bytes;
         final long lastIndex;
+        final long takenAt;
         long unappliedAt;
 
         Taken(GroupReplica group, long bytes, long lastIndex, long now) {
             this.group = group;
             this.bytes = bytes;
             this.lastIndex = lastIndex;
-            unappliedAt = now;
+            takenAt = unappliedAt = now;
         }
     }
 
@@ -59,12 +66,19 @@ final class MissedEntries {
 
     /** The message as the replica is to receive it. */
     RaftMessage screen(int from, GroupReplica group, RaftMessage message, boolean swamped) {
-        if (message instanceof RaftMessage.Append append && !append.isUrgent() && isDiskFarBehind()) {
+        if (message instanceof RaftMessage.Append append
+                && !append.isUrgent()
+                && (services.clock().now() < group.refusesEntriesUntil || isDiskFarBehind())) {
             return append.asBareHeartbeat();
         } else if (message instanceof RaftMessage.Append append
                 && !append.entries().isEmpty()) {
             Verdict verdict = judge(group, append.previous(), append.entries(), append.commit(), swamped);
             group.offer.wantsSnapshot = verdict == Verdict.ASK_FOR_SNAPSHOT;
+            if (verdict == Verdict.WAIT && !swamped) {
+                // Or the rest of the window would be rejected, and sent again as fast as the link allows.
+                group.refusesEntriesUntil = services.clock().now() + PAUSE_MILLIS;
+                return append.asBareHeartbeat();
+            }
             return verdict == Verdict.TAKE ? append : append.withoutEntries();
         } else if (message instanceof RaftMessage.Copy copy && !copy.entries().isEmpty()) {
             Verdict verdict = isDiskFarBehind()
@@ -86,7 +100,9 @@ final class MissedEntries {
                 each.unappliedAt = now;
             }
         }
-        taken.removeIf(each -> each.group.retired || now - each.unappliedAt >= COUNTED_MILLIS);
+        taken.removeIf(each -> each.group.retired
+                || now - each.unappliedAt >= COUNTED_MILLIS
+                || now - each.takenAt >= LONGEST_COUNTED_MILLIS);
     }
 
     /** Each group's window is small, but a node has many. */

@@ -158,6 +158,21 @@ class FollowerRoomTest {
             assertReturns(add, 1L);
         }
 
+        @Test
+        void refusedEntriesAreNotSentAgainAsFastAsTheLinkAllows() {
+            startSmall();
+            untilHealthy();
+            SimulatedNetwork.Cut pause = network.hold(SimulatedNetwork.around(c));
+            world.runFor(600 * MILLISECOND);
+            b.crash();
+            IntStream.range(0, 8).forEach(_ -> writer.call(ModelRequest.of("value", "v", "set", new byte[100_000])));
+            world.runFor(50 * MILLISECOND);
+            long before = a.bytesSent();
+            pause.heal();
+            world.runFor(300 * MILLISECOND);
+            assertThat(a.bytesSent() - before).isLessThan(10 * MIB);
+        }
+
         private void startSmall() {
             c.crash();
             setup.stateBytes(MIB);
