@@ -118,7 +118,7 @@ public final class OldFolders {
         world.runFor(2 * SECOND);
         wake.run();
         if (world.pollUntil(
-                () -> sleeper.replicas().stream().anyMatch(ReplicaReport::lost), 10 * MILLISECOND, 10 * SECOND)) {
+                () -> sleeper.replicas().stream().allMatch(ReplicaReport::lost), 10 * MILLISECOND, 10 * SECOND)) {
             witness.crash();
             absent.start();
             requireNoOldAnswer("refused folder met a node that had been down");

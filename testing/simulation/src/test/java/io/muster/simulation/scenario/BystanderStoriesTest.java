@@ -6,12 +6,17 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.storage.memory.MemoryDisk;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fourth node, which shares no group with the others, has accepted a folder that was left behind. */
 class BystanderStoriesTest extends Story {
@@ -78,6 +83,33 @@ class BystanderStoriesTest extends Story {
         group.forEach(Machine::start);
 
         assertNoAnswerFor(20 * SECOND, clientOnlyOf(a).call(GET));
+    }
+
+    @Test
+    @ExpectedToFail("A trusted node does not stop for a bystander, which may only have met a stray copy")
+    void anOriginalThatWakesAndIsRefusedOnlyByTheBystanderServesNothing() {
+        c.crash();
+        add(1);
+        Runnable wake = a.pause();
+        Machine copy = cluster.copyToNewMachine(a);
+        copy.start();
+        RunningNode vouchedFor = copy.running();
+        vouchedFor.execute(() -> vouchedFor.node().trustDisk(Set.of(c.id())));
+        assertReturns(clientOnlyOf(bystander).call(ADD), 2);
+        assertReturns(clientOnlyOf(bystander).call(ADD), 3);
+        world.runFor(3 * SECOND);
+        copy.abandon();
+        b.crash();
+        cluster.forgetReplicas();
+        wake.run();
+        world.runFor(3 * SECOND);
+        c.start();
+
+        CompletableFuture<Long> read =
+                clientOnlyOf(c).muster().counter(TAG + "trees").getAsync();
+        world.runFor(10 * SECOND);
+
+        assertThat(read.state() == Future.State.SUCCESS ? read.resultNow() : 3).isEqualTo(3);
     }
 
     private Machine letTheBystanderMeetOnlyTheOldFolder() {
