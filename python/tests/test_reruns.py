@@ -1,4 +1,5 @@
 import contextlib
+import gc
 import itertools
 import sys
 import uuid
@@ -163,13 +164,15 @@ def test_a_run_that_finishes_a_set_of_tasks_does_not_get_the_reads_of_one_that_l
     assert [work(True), work(False)] == [1, 3]
 
 
-def test_a_chain_can_be_repeated_wherever_a_signal_lands(run, client):
+def test_a_chain_can_be_repeated_wherever_a_signal_lands(run, client, request):
+    gc.disable()  # The finalizer of an earlier client would swallow the exception.
+    request.addfinalizer(gc.enable)
+
     def add_twice(me, counter, calls_before_signal):
         countdown = itertools.count(calls_before_signal, -1)
 
-        def interrupt(frame, event, _):
-            in_client = frame.f_globals["__name__"].startswith("muster.")  # A finalizer would swallow the exception.
-            if event == "call" and in_client and me_has_result() and next(countdown) == 0:
+        def interrupt(_frame, event, _):
+            if event == "call" and me_has_result() and next(countdown) == 0:
                 raise KeyboardInterrupt
 
         def me_has_result():
