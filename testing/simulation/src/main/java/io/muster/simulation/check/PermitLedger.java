@@ -146,7 +146,16 @@ public final class PermitLedger {
                         run.startsWith(NAMED) ? run.replaceFirst(" run [0-9]+$", "") : run,
                         claims.stream().mapToLong(Claim::permits).sum(),
                         Math::max));
-        if (byWorker.values().stream().mapToLong(Long::longValue).sum() > permits) {
+        // But a new request must fit beside every lease of every run.
+        long asked = calls(grant.claim, Kind.ACQUIRE).findFirst().orElseThrow().sent;
+        long heldBefore = holders.stream()
+                .filter(holder -> holder.answered < asked)
+                .map(holder -> holder.claim)
+                .distinct()
+                .mapToLong(Claim::permits)
+                .sum();
+        if (byWorker.values().stream().mapToLong(Long::longValue).sum() > permits
+                || heldBefore + grant.claim.permits > permits) {
             found.add("more than " + permits + " permits were held at once: " + holders);
         }
     }

@@ -20,7 +20,9 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -41,6 +43,7 @@ public final class SimulatedClient {
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
     private int unanswered;
+    private final Map<String, SharedBarrier> barriers = new HashMap<>();
     private boolean warnedByClose;
 
     SimulatedClient(Cluster cluster, String label, Muster.Builder builder, @Nullable Namespace namespace) {
@@ -98,12 +101,22 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
-        follow(submit(request, view, identity != null), request.isNamedArrival())
-                .then(result -> {
-                    world.note(process, world.isTracing() ? request + " -> " + result : "");
-                    cluster.history().answered(attempt, result);
-                    answer.give(result);
-                });
+        boolean isAnonymousArrival = identity == null
+                && request.type().equals("barrier")
+                && request.method().equals("await")
+                && !request.isNamedArrival();
+        CompletableFuture<?> call = isAnonymousArrival
+                ? barriers.computeIfAbsent(
+                                request.name(),
+                                _ -> new SharedBarrier(
+                                        () -> world.count(process, "arrival of an unknown party refused")))
+                        .follow(() -> submit(request, view, false))
+                : submit(request, view, identity != null);
+        follow(call, request.isNamedArrival()).then(result -> {
+            world.note(process, world.isTracing() ? request + " -> " + result : "");
+            cluster.history().answered(attempt, result);
+            answer.give(result);
+        });
         return answer;
     }
 
@@ -237,10 +250,6 @@ public final class SimulatedClient {
 
     private ModelResult resultOf(Throwable failure, boolean namedArrival) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-        if (cause instanceof IllegalStateException
-                && String.valueOf(cause.getMessage()).startsWith("several parties")) {
-            return ModelResult.NO_ANSWER; // The arrival that this call was to resume still counts.
-        }
         if (!(cause instanceof MusterException error)) {
             throw new Violation(process + " got an exception that the client does not document", failure);
         }

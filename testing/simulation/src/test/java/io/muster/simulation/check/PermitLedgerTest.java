@@ -40,6 +40,18 @@ class PermitLedgerTest {
     }
 
     @Test
+    void nobodyGetsInWhileARerunAndItsEarlierRunHoldAllThePermits() {
+        PermitLedger ofTwo = new PermitLedger(2, () -> ticks++);
+        ofTwo.sent("named ada run 1", new Claim("ada/0", 1, true, true), ACQUIRE)
+                .answered(ok(1));
+        ofTwo.sent("named ada run 2", new Claim("ada/1", 1, true, true), ACQUIRE)
+                .answered(ok(2));
+        assertThat(ofTwo.violations(2)).isEmpty();
+        ofTwo.sent("bob", BOB, ACQUIRE).answered(ok(3));
+        assertThat(ofTwo.violations(2)).singleElement().asString().contains("held at once");
+    }
+
+    @Test
     void leaseNumbersRise() {
         call(ADA, ACQUIRE, ok(2));
         call(ADA, RELEASE, ok(true));
