@@ -8,7 +8,7 @@
 nothing, and a collection of the jar's own class lost its methods.
 
 **Fix.** Where the declared type allows both, the stored value says whether it is a set. One that 0.3.0 stored is a set if the field's
-initial value is. The other two are refused.
+initial value is, and it has [no repeats](upgrade-drops-duplicates.md). The other two are refused.
 
-**Tests.** `TypeKitTest.aCollectionKeepsItsKindWhateverItsDeclaredType`, `aSetThatAnEarlierReleaseStoredAsAListIsASetAgain` and
+**Tests.** `TypeKitTest.aCollectionKeepsItsKindWhateverItsDeclaredType`, `aSetThatAnEarlierReleaseStoredAsAListIsASetAgainUnlessThatWouldLoseItems` and
 `aTypeThatKeepsItsStateInAJdkSuperclassIsRefused`.

@@ -15,6 +15,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -126,9 +127,12 @@ final class StoredFields {
         private void set(StoredField stored, @Nullable Object value) throws IllegalAccessException {
             try {
                 Object restored = stored.conversion.fromValue(value, stored.field.getName());
-                // Release 0.3.0 did not say that a field declared as a Collection held a set.
-                boolean wasSet =
-                        value instanceof List && restored instanceof List && stored.field.get(object) instanceof Set;
+                // Release 0.3.0 did not say that a field declared as a Collection held a set. One with repeats may
+                // have been a list by then, and must lose none.
+                boolean wasSet = value instanceof List
+                        && restored instanceof List<?> items
+                        && stored.field.get(object) instanceof Set
+                        && new HashSet<>(items).size() == items.size();
                 stored.field.set(object, wasSet ? new LinkedHashSet<>((List<?>) restored) : restored);
             } catch (IllegalArgumentException e) {
                 throw new Refusal(

@@ -289,17 +289,21 @@ class TypeKitTest {
         assertThat(LongStream.of(5, 5, 5).map(probe::poke)).containsExactly(111L, 1L, 1L);
     }
 
-    @Test
-    void aSetThatAnEarlierReleaseStoredAsAListIsASetAgain() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"7, 2", "5, 3"})
+    void aSetThatAnEarlierReleaseStoredAsAListIsASetAgainUnlessThatWouldLoseItems(long second, long size)
+            throws IOException {
         ByteWriter old = new ByteWriter().bool(true).text("seen");
-        Values.write(old, List.of(5, 5));
-        TypeJar jar = new TypeJar(Jars.probe(
-                scratch, "Collection<Long> seen = new HashSet<>(); public long poke(long n) { return seen.size(); }"));
+        Values.write(old, List.of(5, second));
+        TypeJar jar = new TypeJar(
+                Jars.probe(
+                        scratch,
+                        "Collection<Long> seen = new HashSet<>(); public long poke(long n) { seen.add(5L); return seen.size(); }"));
         ByteWriter arguments = new ByteWriter();
         Values.write(arguments, 0);
         assertThat(jar.run("probe", old.bool(false).toArray(), "poke", new ByteReader(arguments.toArray()))
                         .result())
-                .isEqualTo(Values.result(1L));
+                .isEqualTo(Values.result(size));
     }
 
     @Test
