@@ -19,3 +19,5 @@ used would spare some copies but bound nothing, and sharing entries between grou
 the splits still needs the heap for them.
 
 **Tests.** `CrowdedSplitTest`.
+
+**Case.** `fleet/adding-nodes-exhausts-heaps`.

@@ -11,3 +11,5 @@ went into a connection that had ended. A retry must keep its stamp.
 
 **Tests.** In `test_connection.py`: `test_an_async_call_after_a_pause_is_not_sent_into_the_connection_that_ended` and
 `test_a_reply_that_may_have_waited_through_a_pause_gives_no_stamp`.
+
+**Case.** `python/async-pause-expires-next-call`.

@@ -14,3 +14,5 @@ the frame. Only the blocking driver dropped its connection after an exception.
 **Cost.** A reconnection after such an exception, and a little time in each call, which that page gives.
 
 **Test.** `test_interrupts.py::test_an_exception_at_any_line_garbles_no_call_and_loses_nothing`.
+
+**Case.** `python/async-signal-garbles-merge`.

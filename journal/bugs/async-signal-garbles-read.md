@@ -9,3 +9,5 @@
 **Fix and cost.** As for [the garbled merge](async-signal-garbles-merge.md).
 
 **Test.** `test_interrupts.py::test_an_exception_at_any_line_garbles_no_call_and_loses_nothing`, whose sockets move bytes in pieces.
+
+**Case.** `python/async-signal-garbles-read`.

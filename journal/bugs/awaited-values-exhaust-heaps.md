@@ -16,3 +16,5 @@ its results.
 
 **Tests.** `BurstsTest.aBurstOfAnyMethodStaysWithinItsRoom`, `RoomTest.onceACallHasPassedTheCeilingOnlyCallsThatFreeRoomStart` and
 `FullHeapsIT`.
+
+**Case.** `siblings/awaited-values-exhaust-heaps`.

@@ -9,3 +9,5 @@
 **Fix.** `backup` and `salvage` write beside the file behind the link. A link to nothing is refused, since its volume may not be mounted.
 
 **Test.** `ShellScriptsIT.aBackupToALinkReplacesTheFileBehindIt`.
+
+**Case.** `outside/backup-replaces-the-link`.

@@ -14,3 +14,5 @@ read would have returned bytes from the wrong place.
 **Cost.** A passing fault that refuses the same page twice costs a refill.
 
 **Tests.** `DamageTest.aSectorThatCannotBeReadIsDamageEvenInTheLastFrameAndWithoutAMark` and `aSectorThatCannotBeReadBeyondTheMarkDoesNoHarm`.
+
+**Case.** `outside/bad-sector-blocks-start-and-salvage`.

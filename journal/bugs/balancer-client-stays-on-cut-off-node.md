@@ -13,3 +13,5 @@ It costs nothing else.
 
 **Tests.** `AddressesTest.aPinnedClientThatIsToldToMoveOnDialsItsBalancerAgain` and
 `aClientThatCannotReachTheListedNodesLeavesAFrozenOneByWayOfItsBalancer`, and their likes in Python's `test_addresses.py`.
+
+**Case.** `java/balancer-client-stays-on-cut-off-node`.

@@ -13,3 +13,5 @@ finished round, with a message that says why.
 **Cost.** A forgotten party that did arrive is refused too, where it was answered rightly by luck.
 
 **Tests.** `LiveBarrierTest.theLastPartiesToLeaveAreRememberedAndNoForgottenOneIsToldThatItPassed`.
+
+**Case.** `rounds/barrier-forgets-all-departed-parties`.

@@ -16,3 +16,5 @@ snapshot that one call has spoilt begins again with its group held from the star
 
 **Test.** `BackgroundWorkTest.writersWaitForASnapshotThatCannotKeepTheirOldValues` and
 `RoomTest.aSnapshotDoesNotCountWhatItSharesWithAChangedAllreduceOrClient`.
+
+**Case.** `core/busy-allreduce-never-saved`.

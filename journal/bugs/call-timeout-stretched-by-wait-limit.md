@@ -9,3 +9,5 @@
 **Fix.** A timeout that the user gave is the call's own deadline.
 
 **Test.** `ShellScriptsIT.aWaitLimitDoesNotStretchTheTimeout`.
+
+**Case.** `java/call-timeout-stretched-by-wait-limit`.

@@ -14,3 +14,5 @@ argument that still holds U+FFFD is refused, which covers other encodings, a sys
 output that Latin-1 cannot hold. **Cost:** a Latin-1 terminal's letters are refused.
 
 **Tests.** `ShellScriptsIT.textBeyondAsciiNeedsNoLocale` and `anArgumentThatIsNotUtf8IsRefused`.
+
+**Case.** `user/call-without-locale-merges-names`.

@@ -15,3 +15,5 @@ A `close` in a signal handler had the same gap, since it left the work to the ca
 
 **Tests.** In `test_interrupts.py`: `test_consumers_that_are_cancelled_as_their_items_come_lose_none`,
 `test_closing_takes_an_item_back_from_a_task_whose_loop_has_stopped` and `test_a_signal_handler_that_closes_the_client_sees_the_closing_through`.
+
+**Case.** `python/cancel-then-close-loses-items`.

@@ -19,3 +19,5 @@ afresh.
 
 **Tests.** `MemoryStoriesTest.checkpointsTakeANamespaceOnlySoFarPastItsQuota` and
 `RoomTest.aNamespaceThatIsFarOverItsQuotaTakesOnlySmallCheckpointsAndThenOnlyThoseThatAddNothing`.
+
+**Case.** `operator/checkpoints-ignore-quota`.

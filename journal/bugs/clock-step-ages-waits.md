@@ -13,3 +13,5 @@ once after a jump.
 **Cost.** A step of under 30 s still counts, and an outage of over 30 s does not.
 
 **Test.** `GroupNamespacesTest.aWaitAgesThroughAFailoverButNotByAStepOfAClock`.
+
+**Case.** `user/clock-step-ages-waits`.

@@ -12,3 +12,5 @@ reconnected until its limit (also close-after-chain-throws-on-io-thread).
 **Cost.** None.
 
 **Tests.** `ClosingTest.aChainThatFinishedAfterItWasGivenUpIsReportedAtOnce`.
+
+**Case.** `java/close-after-finished-chain-throws`.

@@ -15,3 +15,5 @@ object, and `close` throws. The simulator's ledger has lost its excuse for such 
 **Tests.** `ClosingTest.anAcquireWhoseCallerWasToldThatItExpiredIsReported`, and the trace of a take whose result has expired.
 
 **In Python.** The same rule, which the trace "closing reports a take or an acquire whose outcome is unknown" shows.
+
+**Case.** `leads/close-hides-expired-take`.

@@ -13,3 +13,5 @@ what its combiner holds. A total that is sent keeps only its encoding. Nothing t
 **Cost.** Such calls are added up less, and take more of the log.
 
 **Tests.** `CombinedRunsTest.sparseTotalsDoNotBecomeDenseWithoutRoom`.
+
+**Case.** `rounds/combined-sparse-merge-alls-kill-nodes`.

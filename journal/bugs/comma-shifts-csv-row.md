@@ -11,3 +11,5 @@ it was hidden whenever the last column was one that is not read.
 That also catches a missing cell. **Cost:** a file that leaves out its empty remarks on some lines only is refused, with the line.
 
 **Test.** `CsvFileTest.aShiftedRowIsRefusedThoughTheLastColumnIsNotRead`.
+
+**Case.** `user/comma-shifts-csv-row`.

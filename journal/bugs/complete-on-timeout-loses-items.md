@@ -13,3 +13,5 @@ future that was already done, and `close` was clean.
 **Cost.** `complete` returns false in that short time, before the future is done.
 
 **Tests.** `GivenUpWaitsTest` and `ClosingTest.anItemThatComesAfterCompleteOnTimeoutIsPutBack`.
+
+**Case.** `java/complete-on-timeout-loses-items`.

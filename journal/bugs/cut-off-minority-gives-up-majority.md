@@ -13,3 +13,5 @@ asks those that it has not heard for a pulse.
 **Cost.** A repair may begin a quarter of a second later, and that primary dials every node once.
 
 **Test.** `HousekeeperTest.aMinorityThatIsCutOffWithTheDirectoryGivesUpNobody`.
+
+**Case.** `fleet/cut-off-minority-gives-up-majority`.

@@ -9,3 +9,5 @@ days ahead of theirs, which groups refuse.
 no stamps meanwhile, and sends its clients on.
 
 **Test.** `UnfitNodeStoriesTest.aCutOffNodeWhoseClockJumpsGivesOutNoStampsThatTheOthersRefuse`.
+
+**Case.** `user/cut-off-node-with-fast-clock`.

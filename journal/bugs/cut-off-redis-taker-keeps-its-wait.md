@@ -14,3 +14,5 @@ Shortening them for every connection would end idle ones at each short break in 
 
 **Tests.** `RedisConnectionTest.theKernelLooksForTheClientOfAWaitingTakeWithinTenSeconds`. It checks the socket's options, since cutting a
 link needs root.
+
+**Case.** `leads/cut-off-redis-taker-keeps-its-wait`.

@@ -12,3 +12,5 @@ group's later entries are still dropped, as they mean nothing without the snapsh
 **Cost.** The file's disk, until the operator deletes it.
 
 **Test.** `SalvageStoriesTest.aDamagedSnapshotIsKept`.
+
+**Case.** `siblings/damaged-snapshot-is-deleted`.

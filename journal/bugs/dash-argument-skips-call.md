@@ -10,3 +10,5 @@
 version beside any other argument exits with 2, since `--help` could also be a script's data.
 
 **Tests.** `ShellScriptsIT.aWordThatBeginsLikeAnOptionIsStored` and `aCommandThatDidNothingDoesNotSucceed`.
+
+**Case.** `user/dash-argument-skips-call`.

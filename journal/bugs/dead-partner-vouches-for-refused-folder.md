@@ -21,3 +21,5 @@ and killed the partner before that had objected. The draw now waits for the refu
 stray copy take out a sound node beside a dead one. A fix that is left to try: the bystander records whether the other folder was ever
 trusted, which a stray never is, and says so in its refusal. `BystanderStoriesTest.anOriginalThatWakesAndIsRefusedOnlyByTheBystanderServesNothing`
 is expected to fail.
+
+**Case.** `leads/dead-partner-vouches-for-refused-folder`.

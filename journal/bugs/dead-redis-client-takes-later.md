@@ -17,3 +17,5 @@ of its queue. Each item's reply has a write of its own.
 
 **Tests.** `RedisTakesIT.noTakeBeginsBehindAWaitOnceTheClientHasClosed`, `whatATakeGetsAsItsClientClosesIsGivenBack` and
 `anItemThatNeverLeftTheNodeIsGivenBack`.
+
+**Case.** `leads/dead-redis-client-takes-later`.

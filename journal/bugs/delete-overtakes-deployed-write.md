@@ -14,3 +14,5 @@ or the pauses between tries would grow to a second.
 On a busy machine, a task with 500 took 5.8 to 7.5 s, and 0.2 to 0.5 s before (six warm runs of each). Tasks with one each were no slower.
 
 **Tests.** `StagedDeployedCallsTest.aDeleteWaitsForTheCallBeforeIt` and `...noWriteIsMadeBehindARefusedOneOfItsTask`.
+
+**Case.** `sets/delete-overtakes-deployed-write`.

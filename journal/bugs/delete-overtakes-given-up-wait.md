@@ -17,3 +17,5 @@ looking like a new one.
 **Tests.** `GivenUpWaitsTest`.
 
 **In Python.** The same rule, which the traces of deletes show.
+
+**Case.** `record/delete-overtakes-given-up-wait`.

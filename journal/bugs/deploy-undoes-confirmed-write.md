@@ -13,3 +13,5 @@ more than the old primary did and fence the type. So outcomes that an earlier re
 
 **Tests.** `TypeKitTest.aWriteThatEqualsTheInitialValueOutlivesANewInitialValue` and
 `DeployedTypesTest.anEarlierReleasesOutcomeIsNotHeldAgainstThisOne`.
+
+**Case.** `doors/deploy-undoes-confirmed-write`.

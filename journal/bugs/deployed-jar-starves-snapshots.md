@@ -13,3 +13,5 @@ go first. Counting the jars in each group's heap would have been wrong, since th
 **Cost.** The disk of a removed jar comes back only with the group's next save.
 
 **Test.** `BackgroundWorkTest.aGroupWhoseFileIsMuchLargerThanItsHeapIsSavedOnlyForTheLog`.
+
+**Case.** `core/deployed-jar-starves-snapshots`.

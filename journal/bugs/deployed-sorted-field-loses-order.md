@@ -12,3 +12,5 @@ order, which may be any comparator. A call that would store another comparator f
 **What else was considered.** Refusing such classes at `deploy` would miss a `TreeSet` that a method makes, as in `computeIfAbsent`.
 
 **Tests.** `TypeKitTest.aSortedFieldKeepsItsOrder` and `anOrderThatCannotBeStoredFailsItsCall`.
+
+**Case.** `doors/deployed-sorted-field-loses-order`.

@@ -13,3 +13,5 @@ it would hold up the calls that make room.
 **Cost.** A worker whose calls outgrow half the reserve waits instead of getting `FULL`.
 
 **Tests.** `StagedDeployedCallsTest.aWriteDrawsOnTheReserveAndBeyondThatWaitsForRoom`.
+
+**Case.** `siblings/deployed-write-aborts-set-when-full`.

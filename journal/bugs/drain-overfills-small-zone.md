@@ -10,3 +10,5 @@
 that would get data lacks the room. It costs nothing on a node.
 
 **Test.** `DrainForecastTest`.
+
+**Case.** `operator/drain-overfills-small-zone`.

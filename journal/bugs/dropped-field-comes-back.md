@@ -14,3 +14,5 @@ last such version that its writer knew, and a field that was added later than th
 fails because a group may skip a version. In the jar, it reaches backups and the second JVM with no change of format.
 
 **Tests.** `TypeKitTest.aFieldThatIsDroppedAndAddedAgainStartsAfreshOnce`.
+
+**Case.** `doors/dropped-field-comes-back`.

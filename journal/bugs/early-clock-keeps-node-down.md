@@ -7,3 +7,5 @@
 **Fix.** That failure names the clock and exits with 1, and the unit comes after `time-sync.target`. An expired certificate still gives 2.
 
 **Test.** `CredentialFilesTest.aClockThatIsBehindTheCertificateIsWorthAnotherStart`.
+
+**Case.** `user/early-clock-keeps-node-down`.

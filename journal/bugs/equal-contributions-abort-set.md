@@ -15,3 +15,5 @@ when they are staged would leave a party that counts between that and the commit
 On a busy machine, 192 contributions of 1 MiB from 48 workers took 1.5 to 5.5 s, and 0.8 to 1.1 s before (eight runs of each).
 
 **Tests.** `TaskStoriesTest.equalRepeatsOfContributionsPassBesideNewOnes`.
+
+**Case.** `sets/equal-contributions-abort-set`.

@@ -5,3 +5,5 @@
 **How it showed.** A third of the leases of 40 s lasted 76 s, and a third of the takes with a limit ended as unknown.
 
 **Cause, fix, cost and test** are those of [times to live](ttl-restarts-with-primary.md).
+
+**Case.** `record/failover-restarts-leases-and-limits`.

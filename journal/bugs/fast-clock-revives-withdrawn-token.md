@@ -10,3 +10,5 @@
 was also renamed into place without a sync, so a power cut could have emptied it. It and its folder are synced; no test shows that.
 
 **Tests.** `ReloadTest.aTokenThatWasWithdrawnWhileTheClockWasAheadStaysWithdrawn`.
+
+**Case.** `user/fast-clock-revives-withdrawn-token`.

@@ -27,3 +27,5 @@ copy known that 0.3.0 last ran on, beside its own `lock`.
 
 **Tests.** `RejoinStoriesTest.oldCopiesThatArePutBackOverEveryFolderServeNothing`, and on real files
 `RealFilesTest.aCopyThatIsPutBackBesideTheOriginalLockIsToldFromTheOriginal`.
+
+**Case.** `outside/files-copied-back-in-place`.

@@ -13,3 +13,5 @@ ever.
 wait.
 
 **Tests.** `RoomTest.theVeryFirstPartyThatFindsNoRoomFailsTheRoundUnlessTheReserveIsSpent`.
+
+**Case.** `leads/first-party-full-hangs-allreduce`.

@@ -18,3 +18,5 @@ client and from a frozen one, until it has written the whole reply. Whatever ser
 A `WAITLIMIT` or a client name avoids it.
 
 **Test.** `RedisTakesIT.theTakeOfAFrozenClientIsWithdrawnWithinTenSeconds`, which is expected to fail.
+
+**Case.** `leads/frozen-redis-taker-keeps-its-wait`.

@@ -17,3 +17,5 @@ used to stay while it had any lease.
 **Tests.** `test_a_worker_that_has_lost_its_lease_takes_one_up_to_stage`;
 `TasksTest.aWorkerTakesUpALeaseBeforeEachStagingAndStopsOnceTheTaskIsWon` and `...aWorkerWhoseLeaseHasEndedClaimsBeforeItsNextTask`;
 `TaskSetTest.aWorkerCanHoldAnOpenTaskThatItHadLost` and `...unusedPiecesAreKeptOnlyUntilTheirWorkersTaskIsWon`.
+
+**Case.** `sets/frozen-worker-stages-for-ever`.

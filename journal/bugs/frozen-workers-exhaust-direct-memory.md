@@ -14,3 +14,5 @@ Scaling the old count to the limit would have needed a guess at the overheads, a
 **Cost.** Each long result reads the pool's counters, and walks its chunks once it has grown to half the limit.
 
 **Tests.** `BuffersIT.frozenWorkersStayWithinTheLimitOfDirectMemory`.
+
+**Case.** `outside/frozen-workers-exhaust-direct-memory`.

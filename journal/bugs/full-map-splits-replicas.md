@@ -10,3 +10,5 @@ path never checked, and a replica takes it only if the value has been merged int
 **Fix.** The limit refuses only growth.
 
 **Tests.** `FullMapTest`.
+
+**Case.** `replicas/full-map-splits-replicas`.

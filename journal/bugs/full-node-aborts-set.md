@@ -14,3 +14,5 @@ describes, and checks there that a new value could be sent. A staged write is ne
 **Cost.** See that file.
 
 **Tests.** `StagingTest.writesAreRefusedWhenStagedOrElseTakeNoMoreThanWasCounted`.
+
+**Case.** `sets/full-node-aborts-set`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `RedisCallTest.aFullNodeRunsATransactionThatAddsNothing`.
+
+**Case.** `doors/full-node-refuses-deleting-transaction`.

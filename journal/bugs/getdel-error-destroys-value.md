@@ -13,3 +13,5 @@ destroy it.
 **Cost.** None.
 
 **Tests.** `RedisCallTest.aValueThatIsTooLongToReturnIsLeftAsItWas` and `aTransactionDestroysNoValueWhoseReplyItMustLeaveOut`.
+
+**Case.** `doors/getdel-error-destroys-value`.

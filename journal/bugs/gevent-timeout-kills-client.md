@@ -11,3 +11,5 @@ timeout could land in the turn, where it was taken for [an interrupt](signal-dro
 land in a turn all the same, nothing is lost.
 
 **Tests.** `test_interrupts.py::test_no_other_green_thread_runs_inside_a_turn`, and the gevent worker of the test that raises at every line.
+
+**Case.** `python/gevent-timeout-kills-client`.

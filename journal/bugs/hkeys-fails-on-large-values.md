@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `RedisCallTest.fieldsAreListedHoweverLongTheirValues`.
+
+**Case.** `doors/hkeys-fails-on-large-values`.

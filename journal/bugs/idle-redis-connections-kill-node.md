@@ -11,3 +11,5 @@
 **Cost.** A reply of over 1 KiB gets a new array.
 
 **Tests.** `BuffersIT.idleRedisConnectionsKeepNoReplies`.
+
+**Case.** `doors/idle-redis-connections-kill-node`.

@@ -16,3 +16,5 @@ update on the same night.
 **Cost.** If no replica of a group can start the JVM, its deployed calls wait.
 
 **Tests.** `CodeOutageTest` and `TypeKitTest.aJvmThatDoesNotStartIsNoFaultOfTheCall`.
+
+**Case.** `outside/jdk-update-fails-deployed-calls`.

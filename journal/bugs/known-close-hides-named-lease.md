@@ -20,3 +20,5 @@ after a failover.
 **In Python.** The same rule, which the traces of replayed leases show. It first gave a false alarm for a rerun that gave up waiting for a
 lease that it had lost, since `WITHDRAWN` does not say whether the `reacquire` was waiting. So a given-up one is ended by the limit 0
 instead: `test_closing.py::test_a_rerun_that_gave_up_waiting_for_its_lost_lease_closes_cleanly`.
+
+**Case.** `record/known-close-hides-named-lease`.

@@ -15,3 +15,5 @@ has come from elsewhere. A lapse only vacates the record, so a client that retur
 can still be lost.
 
 **Tests.** `VanishedTakerStoriesTest.aTakeLapsesWithinHalfASecondOfTheEndOfItsConnection`.
+
+**Case.** `record/known-dead-taker-loses-item`.

@@ -16,3 +16,5 @@ a refusal in just that state, so it can no longer measure.
 
 **Tests.** `MemoryStoriesTest.aPartyThatItsNodeTurnsAwayHearsSoOnlyOnceItsRoundHasFailed` and
 `AdmissionTest.aPartyWhoseCallIsTooLargeToReadHearsSoOnlyOnceItsAllreduceHas`.
+
+**Case.** `record/known-dying-node-keeps-allreduce-refusal`.

@@ -13,3 +13,5 @@ threads would not help, since the refusal comes just as late.
 **What is done.** The write throws, is logged and aborts the set, so later waits fail. A body that returns a future is refused.
 
 **Test.** `TaskStoriesTest.aSetThatIsReportedDoneHasAllItsTasksWrites` is expected to fail.
+
+**Case.** `leads/known-late-write-after-done`.

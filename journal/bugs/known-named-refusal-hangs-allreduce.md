@@ -14,3 +14,5 @@ promise that a rerun can succeed requires.
 node takes and no replica ever could, such as a long sparse vector, still leaves the round open.
 
 **Tests.** `AdmissionTest.soDoesANamedPartySinceItsRerunWouldBeRefusedToo`.
+
+**Case.** `record/known-named-refusal-hangs-allreduce`.

@@ -20,3 +20,5 @@ therefore counts, for each worker, the run that holds most.
 **Tests.** `LeaseReplayTest` and `RerunsTest`.
 
 **In Python.** The same rule. The programs of `test_generated_reruns.py` are killed while they hold leases that have no time to live.
+
+**Case.** `record/known-rerun-waits-for-own-lease`.

@@ -13,3 +13,5 @@ reached by anybody, and needs a name that is kept current.
 **Tests.** `AddressesTest.aClientWhoseNodesHaveAllLeftGoesToThoseThatItsLastOneNamed`, Python's
 `test_a_sleeping_client_whose_nodes_have_left_goes_to_those_that_its_last_one_named`, and for the node's part
 `MovingStoriesTest.aClientThatSleepsWhileAllItsNodesAreReplacedFindsTheNewOnes`.
+
+**Case.** `record/known-sleeping-client-is-stranded`.

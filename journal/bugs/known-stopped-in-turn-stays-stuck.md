@@ -22,3 +22,5 @@ that, and a cut-off node looks the same, so they wait too.
 
 **Tests.** `IdentityStoriesTest.afterAllThreeHaveStoppedTheFirstTwoBackServeByThemselves` is expected to fail.
 `afterAllThreeHaveStoppedTheFirstTwoBackAreToldToRunTrustDisk` checks the advice and follows it.
+
+**Case.** `leads/known-stopped-in-turn-stays-stuck`.

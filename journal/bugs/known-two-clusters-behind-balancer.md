@@ -20,3 +20,5 @@ a name that resolves to another address than the node advertises.
 
 **Tests.** `AddressesTest.twoClustersBehindOneBalancerAreRefused` and `aNodeThatIsReachedAtItsOwnAddressIsGreetedOnce`, and Python's
 `test_two_clusters_behind_one_balancer_are_refused`.
+
+**Case.** `leads/known-two-clusters-behind-balancer`.

@@ -20,3 +20,5 @@ A running client also stops if such an address later goes to another cluster, as
 
 **Tests.** `AddressesTest.anAddressThatWasSilentIsAskedAgainBeforeTheNextCallOfAnIdleClient` and `aBusyClientAsksAgainBesideItsCalls`, and Python's
 `test_an_address_that_was_silent_is_asked_again_before_a_later_call`.
+
+**Case.** `leads/known-two-clusters-one-silent`.

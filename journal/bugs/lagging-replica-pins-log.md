@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `FollowerRoomTest.itsLastEntriesDoNotHoldTheSharedLog`.
+
+**Case.** `core/lagging-replica-pins-log`.

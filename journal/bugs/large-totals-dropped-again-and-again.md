@@ -12,3 +12,5 @@ apart.
 
 **Tests.** `CombinedRunsTest.widelySpreadNumbersAreNotAddedUpToMoreThanCanBeLogged` and
 `theSendersOfATotalThatIsTooLargeAreToldToComeApart`.
+
+**Case.** `leads/large-totals-dropped-again-and-again`.

@@ -12,3 +12,5 @@ go on combining. They also get a turn once the log has committed all that it hel
 **Cost.** Beside large writes, totals combine a little less.
 
 **Test.** `TotalsBesideBulkTest`.
+
+**Case.** `rounds/large-writes-starve-merges`.

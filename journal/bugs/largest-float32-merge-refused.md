@@ -12,3 +12,5 @@ more than its bytes.
 **Cost.** None.
 
 **Tests.** `RoomTest.theLongestFloat32VectorFitsAnEmptyHeapOfOneGibibyte`.
+
+**Case.** `sets/largest-float32-merge-refused`.

@@ -9,3 +9,5 @@
 **Fix.** For elements that are not doubles, the ranks gather their inputs and call LightGBM's own reducer in the order of ranks.
 
 **Test.** `test_all_ranks_and_a_rerun_get_one_model`.
+
+**Case.** `python/lightgbm-accepted-options-fail`.

@@ -10,3 +10,5 @@ failure only before the next one.
 **Fix.** A callback that comes before all others ends the training there.
 
 **Test.** `test_no_callback_sees_a_tree_that_was_made_up_after_an_abort`.
+
+**Case.** `python/lightgbm-callback-gets-made-up-tree`.

@@ -11,3 +11,5 @@
 broken working programs. **Cost:** such a rerun on a smaller machine has more threads than cores.
 
 **Test.** `test_a_rerun_on_other_cores_samples_the_same_rows`.
+
+**Case.** `python/lightgbm-goss-rerun-other-cores`.

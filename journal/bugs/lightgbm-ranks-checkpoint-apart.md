@@ -9,3 +9,5 @@
 **Fix.** Only histograms count, and those have one size on all ranks.
 
 **Test.** `test_ranks_with_unequal_shares_of_the_bins_checkpoint_together`.
+
+**Case.** `python/lightgbm-ranks-checkpoint-apart`.

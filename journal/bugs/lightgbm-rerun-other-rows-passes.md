@@ -11,3 +11,5 @@ would have been simpler, but comes after the bins have been agreed. **Cost:** on
 
 **Tests.** `test_a_rerun_with_other_rows_is_refused_even_before_the_first_tree` and `test_the_checksum_covers_every_form_of_rows`. The tests' tools
 have no data frames or Arrow tables, so those were tried only by hand.
+
+**Case.** `python/lightgbm-rerun-other-rows-passes`.

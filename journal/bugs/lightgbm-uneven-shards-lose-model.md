@@ -10,3 +10,5 @@
 stage that begins from `init_model` would add it up again, and equal shards would no longer match LightGBM's own sockets.
 
 **Test.** `test_all_ranks_and_a_rerun_get_one_model`.
+
+**Case.** `python/lightgbm-uneven-shards-lose-model`.

@@ -13,3 +13,5 @@
 **Tests.** `HomeNodeTest.aClientThatOnlyReceivesIsStillHeardEverySecond`.
 
 **In Python.** It had the same fault: `test_connection.py::test_a_client_that_only_receives_still_shows_that_it_is_there`.
+
+**Case.** `java/listening-client-loses-its-place`.

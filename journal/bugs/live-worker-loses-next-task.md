@@ -15,3 +15,5 @@ too.
 **Cost.** Idle workers go on renewing until the set's writes have been made.
 
 **Tests.** `TaskStoriesTest.aWorkerKeepsItsNextTaskWhileItsLastOnesWritesTakeLongerThanItsLease`.
+
+**Case.** `sets/live-worker-loses-next-task`.

@@ -8,3 +8,5 @@
 heaps together can pass half of the machine.
 
 **Test.** `ClusterLayoutTest`.
+
+**Case.** `leads/local-add-shrinks-heaps`.

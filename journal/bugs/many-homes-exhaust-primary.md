@@ -10,3 +10,5 @@ made an array for it, and every node is a sender.
 **Fix.** The same total for arriving packets.
 
 **Tests.** `LinksTest.aLargePacketWaitsForRoomWhichAPeerThatStallsMustGiveUp`.
+
+**Case.** `fleet/many-homes-exhaust-primary`.

@@ -12,3 +12,5 @@ would also have ended the renewing thread for good, which a test confirmed.
 **Cost.** None.
 
 **Tests.** `test_the_leases_of_many_loops_are_renewed_together` and `test_one_renewal_that_throws_stops_no_others`.
+
+**Case.** `sets/many-loops-lose-leases`.

@@ -28,3 +28,5 @@ The pair is marked by making the newcomer's life even, which no life is. So memb
 **Cost.** It was not timed. Outside a swap, counting acknowledgements takes one more test of a flag.
 
 **Tests.** `ZoneStoriesTest`. The simulator's check of durability requires both majorities during a swap.
+
+**Case.** `fleet/move-puts-two-replicas-in-one-zone`.

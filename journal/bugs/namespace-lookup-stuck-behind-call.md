@@ -13,3 +13,5 @@
 **Tests.** `NamespaceTest.aLookUpThatIsTurnedBackGoesAheadOfTheCallsThatWaitForIt`.
 
 **In Python.** It had the same fault: `test_connection.py::test_a_namespace_look_up_that_is_turned_back_passes_the_calls_that_wait_for_it`.
+
+**Case.** `java/namespace-lookup-stuck-behind-call`.

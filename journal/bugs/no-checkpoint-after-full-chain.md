@@ -17,3 +17,5 @@ Telling the caller how far the chain got would do the same to every program that
 **Tests.** `RerunsTest`.
 
 **In Python.** It had the same fault: `test_reruns.py::test_a_chain_that_found_no_room_halfway_goes_on_from_there_after_a_checkpoint`.
+
+**Case.** `java/no-checkpoint-after-full-chain`.

@@ -10,3 +10,5 @@
 importing thread may need one.
 
 **Test.** `test_arrays.py::test_calls_go_on_while_another_thread_imports_numpy`.
+
+**Case.** `python/numpy-import-kills-client`.

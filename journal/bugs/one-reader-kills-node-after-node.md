@@ -13,3 +13,5 @@ its link. Clients' frames take their credit through the same `FrameCredit`.
 **Cost.** On a small heap, large calls and results arrive one at a time, and one that crosses a slow link holds up the others.
 
 **Tests.** `LinksTest.aLargePacketWaitsForRoomWhichAPeerThatStallsMustGiveUp`.
+
+**Case.** `fleet/one-reader-kills-node-after-node`.

@@ -12,3 +12,5 @@ side by side only if there is room for their short replies.
 **Cost.** Replies of 16 KiB or more that come out of turn are fetched again.
 
 **Tests.** `BuffersIT.longRepliesToCommandsThatGoTogetherComeInOrder`.
+
+**Case.** `doors/order-key-pipeline-is-cut-off`.

@@ -23,3 +23,5 @@ its chunks at once, and a node runs only a few downloads at a time.
 
 **Test.** `FollowerRoomTest`: `entriesThatWaitedInItsLinksAreScreenedToo`, `soAreThoseThatItCopiesWhileThereIsNoPrimary` and
 `itTakesAnEntryThatTheGroupCannotCommitWithoutIt`, and `LogStoreTest.anAbandonedSnapshotLetsGoOfWhatWaitsForTheDisk`.
+
+**Case.** `core/paused-small-node-never-restarts`.

@@ -12,3 +12,5 @@ users was suggested, but a copy that is never closed would then keep another's `
 **Cost.** Copies that are alive together each have a connection.
 
 **Test.** `test_pickling.py::test_closing_one_copy_leaves_another_open`.
+
+**Case.** `python/pickled-copies-close-each-other`.

@@ -20,3 +20,5 @@ machine with a load of 19). A group that is stuck for a reason of its own, such 
 its neighbours.
 
 **Tests.** `RedisPortIT.aPipelineLocksNoKeyThatIsOnOtherNodesThanItsFirst`.
+
+**Case.** `doors/pipeline-locks-healthy-groups`.

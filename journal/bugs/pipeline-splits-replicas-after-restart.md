@@ -13,3 +13,5 @@ which no gate can make deterministic.
 
 **Tests.** `ReloadedReplicaTest` gives every method of every type, every Redis command, waves, staged writes and deployed calls to two
 replicas. One is reloaded from a snapshot after every entry, under another size of region. On the old code it found this bug and no other.
+
+**Case.** `doors/pipeline-splits-replicas-after-restart`.

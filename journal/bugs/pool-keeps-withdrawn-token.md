@@ -9,3 +9,5 @@
 **Fix.** A copy gets an earlier one's connection only if their tokens and authorities are the same.
 
 **Test.** `test_pickling.py::test_a_copy_presents_the_token_that_its_pickle_holds`.
+
+**Case.** `python/pool-keeps-withdrawn-token`.

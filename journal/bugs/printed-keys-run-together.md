@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `CommandsIT.aTaskThatPrintsAnotherEncodingFails`.
+
+**Case.** `sets/printed-keys-run-together`.

@@ -14,3 +14,5 @@ replay from its record, however large it is, so that worker no longer meets `NO_
 **Cost.** Two calls to each group for such a checkpoint.
 
 **Tests.** `test_generated_reruns.py`, and the traces whose names begin with "a checkpoint does not give up".
+
+**Case.** `siblings/python-no-room-checkpoint-doubles-call`.

@@ -15,3 +15,5 @@ caller may take one over only if nobody on this client has been released since i
 A pool that runs several parties on the same threads in turn cannot be told from one party for each thread.
 
 **Tests.** The first four of `test_given_up_waits.py`.
+
+**Case.** `siblings/python-shared-client-passes-barrier-early`.

@@ -15,3 +15,5 @@ its map is near its own limit.
 13. Those are what other clients get.
 
 **Tests.** `BurstsTest.aBurstOfAnyRedisCommandStaysWithinItsRoom` and `FullHeapsIT`.
+
+**Case.** `doors/redis-bulk-load-kills-cluster`.

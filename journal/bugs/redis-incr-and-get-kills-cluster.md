@@ -20,3 +20,5 @@ burst still needs the heap for all its results.
 
 **Tests.** `BurstsTest.aBurstOfAnyRedisCommandStaysWithinItsRoom`, `RedisCallTest.aPipelineLeavesALongReadToACallThatIsNotRecorded`,
 `WaveTest.commandsAreHeldOnlyWithRoomForWhatTheyAddAndShow` and `FullHeapsIT`.
+
+**Case.** `doors/redis-incr-and-get-kills-cluster`.

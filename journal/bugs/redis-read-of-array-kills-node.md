@@ -15,3 +15,5 @@ have been served, and a test relies on one of 22 MB. An item that is too long to
 **Cost.** A reply of over 32 MiB is refused, and numbers are formatted twice.
 
 **Tests.** `BuffersIT.anArrayWhoseTextIsTooLongIsRefusedAndStaysInItsQueue`.
+
+**Case.** `doors/redis-read-of-array-kills-node`.

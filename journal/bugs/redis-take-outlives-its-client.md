@@ -13,3 +13,5 @@ suggested, but a pipeline of 130 takes has that much.
 **Cost.** A live client with over 24 MiB pipelined behind a waiting take gets `WITHDRAWN` and is closed.
 
 **Tests.** `RedisTakesIT.aCloseIsSeenBehindALongPipeline` and `aTakeWithMoreBehindItThanTheNodeReadsIsWithdrawn`.
+
+**Case.** `leads/redis-take-outlives-its-client`.

@@ -15,3 +15,5 @@ announcement to be taken before it sends any data. `status` names the replicas t
 disk.
 
 **Test.** `FollowerRoomTest.itStaysBehindUntilDataIsDeleted`.
+
+**Case.** `core/refill-fills-disk`.

@@ -12,3 +12,5 @@ a link. Packets hold about 512 KiB, so the link must carry about 3 Mbit/s.
 **Cost.** The peers' protocol changes.
 
 **Test.** `FollowerRoomTest.aRefillEndsThoughOneItemTakesSecondsToCross`.
+
+**Case.** `core/refill-over-slow-link`.

@@ -14,3 +14,5 @@ object is an unknown outcome.
 **Tests.** `ResumedWaitsTest.aNamedArrivalThatCannotBeSentAgainMayStillCount`.
 
 **In Python.** The same rule, which the trace "the repeat of a named arrival is not told that it did not happen" shows.
+
+**Case.** `record/repeated-arrival-said-not-to-happen`.

@@ -18,3 +18,5 @@ then.
 **Tests.** `RerunsTest`, and the trace of a replayed acquire that cannot be confirmed.
 
 **In Python.** The same rule: `test_reruns.py::test_a_rerun_is_not_told_that_an_acquire_which_succeeded_came_to_nothing`.
+
+**Case.** `java/rerun-loses-try-acquire`.

@@ -16,3 +16,5 @@ steps.
 **Tests.** `RerunsTest` and `NamedClientTest.aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps`.
 
 **In Python.** The same rule: `test_reruns.py::test_a_rerun_that_skips_a_read_is_not_answered_from_before_its_own_step`.
+
+**Case.** `record/rerun-reads-from-before-its-step`.

@@ -17,3 +17,5 @@ than there are permits.
 **Tests.** `LeaseReplayTest`.
 
 **In Python.** The same rule: `test_reruns.py::test_a_rerun_does_not_take_back_a_permit_that_another_client_released`.
+
+**Case.** `record/rerun-retakes-handed-over-permits`.

@@ -20,3 +20,5 @@ object which the chain changes later waits too, even if the chain is waiting for
 **Tests.** `RerunsTest`, `ChainTest` and `FencesTest.aCountThatAnOldClientsBrokenChainSkippedIsRefused`.
 
 **In Python.** The same rule, which `test_generated_reruns.py` and the traces of broken chains show.
+
+**Case.** `record/rerun-runs-broken-chain-twice`.

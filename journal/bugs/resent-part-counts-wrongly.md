@@ -15,3 +15,5 @@ node's own late copies.
 **Cost.** The pieces of a part's first copy hold their room until the set gives them up.
 
 **Tests.** `StagedRoomStoriesTest.aPartThatIsSentAgainThroughANodeWithAnotherHeapCountsOnce`.
+
+**Case.** `sets/resent-part-counts-wrongly`.

@@ -22,3 +22,5 @@ loaded.
 **Tests.** `ReloadedRestoreTest` reloads a replica after every piece of every type that has several, and splits it half-way. Also
 `RestoreTest.aGroupThatLacksPartOfTheBackupStaysClosedUntilAnotherAttemptIsWhole`, `HalfRestoredTest` and
 `SalvageStoriesTest.aGroupWhoseRestoreHadNotFinishedIsNotPassedOffAsWhole`.
+
+**Case.** `replicas/restart-after-restore-loses-objects`.

@@ -10,3 +10,5 @@ not clear that.
 **Fix.** A half-loaded accumulator is never asked for its result, and a piece clears it anyway.
 
 **Tests.** `ReloadedRestoreTest.aMapOfLongVectorsWhoseSumsBeginLate`, which takes a digest after every piece and then reads the vectors.
+
+**Case.** `replicas/restore-reads-back-zeros`.

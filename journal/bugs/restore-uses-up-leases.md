@@ -11,3 +11,5 @@
 **What else was considered.** Shifting every timer at `restore-finish` was suggested. That would walk all objects in one entry.
 
 **Tests.** `RestoreTest.aLeaseLosesNoTimeWhileTheRestIsLoaded`.
+
+**Case.** `leads/restore-uses-up-leases`.

@@ -12,3 +12,5 @@ from between two parts ran past the roster's end, and dropped the rest of the re
 count is worked out from the parties that have no round yet.
 
 **Tests.** `ReloadedRestoreTest.aBarrierOfManyNamedParties` and `HalfRestoredTest.aBarrierTakesTheRestOfItsPartiesAndTheirRounds`.
+
+**Case.** `replicas/restored-barriers-lose-objects`.

@@ -16,3 +16,5 @@
 
 **In Python.** A `MemoryError` while reading a reply fails only that call:
 `test_connection.py::test_a_result_that_memory_cannot_hold_fails_only_its_own_call`.
+
+**Case.** `java/result-over-heap-hangs-wait`.

@@ -13,3 +13,5 @@ a copy with the limit 0. Withdrawing it was suggested, but that does not end an 
 **Cost.** Such a wait ends up to 200 ms after its limit.
 
 **Tests.** `test_given_up_waits.py::test_a_resumed_wait_ends_at_its_own_limit`, and the trace "a resumed wait does not end at the limit of the request that began it".
+
+**Case.** `python/resumed-wait-ignores-limit`.

@@ -14,3 +14,5 @@ it.
 **Cost.** Such a wait ends 200 ms late.
 
 **Tests.** `ResumedWaitsTest` and `WithdrawalsTest.aCopyWithNoTimeLeftEndsAWaitThatHadNoLimit`.
+
+**Case.** `java/resumed-wait-keeps-old-limit`.

@@ -13,3 +13,5 @@ a pair. A link that broke in the last 5 s can be missed, like one that breaks ju
 **Cost.** Two small messages every 2 s for each partner.
 
 **Test.** `ReplicationStoriesTest.aPrimaryIsNotSafeToStopWhileItsFollowersCannotReachEachOther`.
+
+**Case.** `operator/safe-to-stop-misses-cut-followers`.

@@ -15,3 +15,5 @@ object is a `CONFLICT`. That covers every client and port.
 group has no room, the call goes on unchecked, since it may be what makes room.
 
 **Tests.** `ChosenNumbersTest`.
+
+**Case.** `java/same-number-runs-in-other-group`.

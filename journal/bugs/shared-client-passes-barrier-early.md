@@ -17,3 +17,5 @@ made anew for each call. Always taking over is safe within a round, but parties 
 tries, still cannot be told apart.
 
 **Tests.** `SharedBarrierTest`.
+
+**Case.** `java/shared-client-passes-barrier-early`.

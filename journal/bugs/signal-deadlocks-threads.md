@@ -12,3 +12,5 @@ Releasing the lock in an `except` block was suggested, but a second signal can s
 **Cost.** A thread wakes once a second while it waits, in case the one that should wake it was interrupted twice.
 
 **Test.** The shared workers of `test_interrupts.py::test_an_exception_at_any_line_garbles_no_call_and_loses_nothing`.
+
+**Case.** `python/signal-deadlocks-threads`.

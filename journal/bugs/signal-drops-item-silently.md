@@ -10,3 +10,5 @@
 carries on, and `close` gives everything back. Only reporting the items was suggested, but that would have left the lease held.
 
 **Test.** `test_interrupts.py::test_an_exception_at_any_line_garbles_no_call_and_loses_nothing` accounts for every item and permit.
+
+**Case.** `python/signal-drops-item-silently`.

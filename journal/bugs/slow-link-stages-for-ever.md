@@ -14,3 +14,5 @@ began again.
 **Cost.** A second connection while a client's own is slow. A lease has a third of its time left when that is first used.
 
 **Tests.** `test_a_large_attempt_over_a_slow_link_is_sent_once` and `TasksTest.aSlowClusterHasOneRenewalAtATimeOnEachOfTwoConnections`.
+
+**Case.** `sets/slow-link-stages-for-ever`.

@@ -14,3 +14,5 @@ after four seconds while others wait.
 **Cost.** In the case, 152 of the 200 are closed, and the other 48 get the value.
 
 **Tests.** `BuffersIT.redisClientsThatDoNotReadMakeWayForOthers`. `slowRedisReadersGetTheirRepliesInTurn` shows that those who do read are all served.
+
+**Case.** `doors/slow-redis-readers-kill-node`.

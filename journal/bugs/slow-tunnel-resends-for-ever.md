@@ -13,3 +13,5 @@ was suggested, but that cannot see into a tunnel's own buffers.
 **Cost.** The first failover is as quick as before. A second during the same large call is noticed later.
 
 **Test.** `test_connection.py::test_an_upload_that_buffers_hide_is_not_begun_again_for_ever`.
+
+**Case.** `python/slow-tunnel-resends-for-ever`.

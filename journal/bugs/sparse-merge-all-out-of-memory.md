@@ -15,3 +15,5 @@ begins again with the changes held.
 noise of a busy machine.
 
 **Tests.** `WorkingCopiesTest`, `RoomTest.aSnapshotGivesUpRatherThanKeepASecondCopyOfAFullNode` and `FullHeapsIT`.
+
+**Case.** `core/sparse-merge-all-out-of-memory`.

@@ -23,3 +23,5 @@ On a busy machine, 192 tasks that merged 1 MiB each took 0.6 to 1.0 s, and 0.8 t
 **Tests.** `StagingTest.writesAreRefusedWhenStagedOrElseTakeNoMoreThanWasCounted` and
 `...aMergeWhoseKeyHasGoneSinceItWasStagedWaitsForRoom`; `StagedRoomStoriesTest.aSetThatFillsTheSmallestNodeGoesOnOnceThereIsRoom` and
 `...attemptsThatFitOneByOneButNotAllAtOnceAreNotRefused`.
+
+**Case.** `sets/sparse-merges-exhaust-heaps`.

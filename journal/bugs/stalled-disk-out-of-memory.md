@@ -14,3 +14,5 @@ would send its window again and again for as long as the stall lasted.
 **Cost.** A follower that is behind by more than the kept log gets a snapshot a little sooner.
 
 **Test.** `FollowerRoomTest`: `oneGroupSendsItOneWindow` and `manyGroupsShareOneBound`.
+
+**Case.** `core/stalled-disk-out-of-memory`.

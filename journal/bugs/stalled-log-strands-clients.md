@@ -16,3 +16,5 @@ would cost more than the wait. The check is not made for each call, since a clie
 **Cost.** A killed node can lose the lines of its last moment.
 
 **Tests.** `StuckNodeIT` and `BackgroundLogTest`.
+
+**Case.** `user/stalled-log-strands-clients`.

@@ -14,3 +14,5 @@ still to be written.
 **Cost.** One lookup in a hash map for each change, while a snapshot has changed items to write.
 
 **Test.** `RoomTest.aSnapshotCountsAllThatPassesThroughASmallQueue` and `aDeletedObjectIsKeptOnlyIfTheSnapshotHasYetToWriteIt`.
+
+**Case.** `siblings/stalled-refill-kills-primary-with-queue`.

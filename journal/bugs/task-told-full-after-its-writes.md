@@ -20,3 +20,5 @@ That is open: a batch names its tasks but not its workers, so the set cannot rul
 
 **Tests.** `StagedRoomStoriesTest.aFinishThatIsSentAgainIsNotRefusedForTheRoomThatItsFirstCopyTook`,
 `TaskStoriesTest.aFinishIsNotToldThatItsClaimWasRefused` and `StagingTest.aFullNodeGivesAWorkerItsNextTask`.
+
+**Case.** `leads/task-told-full-after-its-writes`.

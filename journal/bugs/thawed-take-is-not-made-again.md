@@ -11,3 +11,5 @@
 **Cost.** Such a client is kept for the hour even if it returns.
 
 **Tests.** `WithdrawalsTest.theEndOfAnotherWaitDoesNotShortenTheTimeForWhichALapsedTakeIsKept`.
+
+**Case.** `record/thawed-take-is-not-made-again`.

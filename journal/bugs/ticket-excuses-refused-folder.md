@@ -11,3 +11,5 @@ process's life.
 **Fix.** A partner's refusal cancels the excuse, and none is taken while the refusal stands. It costs nothing more.
 
 **Test.** `IdentityStoriesTest.aFolderThatAPartnerHasRefusedDoesNotCountByItsOldTicket`.
+
+**Case.** `leads/ticket-excuses-refused-folder`.

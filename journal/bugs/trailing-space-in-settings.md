@@ -10,3 +10,5 @@
 holds a comment is refused.
 
 **Tests.** `NodeSettingsTest.whatNobodyCanSeeInTheFileIsLeftOut` and `quotesAndCommentsAreNotTakenForPartOfAValue`.
+
+**Case.** `user/trailing-space-in-settings`.

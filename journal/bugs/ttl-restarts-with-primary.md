@@ -15,3 +15,5 @@ every hand-over wait for a sync.
 **Cost.** One sync a second for each quiet group with something running out. Each change of primary adds up to a second.
 
 **Test.** `QuietClockTest`.
+
+**Case.** `operator/ttl-restarts-with-primary`.

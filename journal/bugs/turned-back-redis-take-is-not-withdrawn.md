@@ -9,3 +9,5 @@
 **Fix.** A withdrawal ends the connection's caller, so there is no further try. A call that was turned back needs no word to its group.
 
 **Tests.** `RedisConnectionTest.aTakeThatTheNodeTurnedBackIsNotMadeAgainOnceItsClientHasClosed`.
+
+**Case.** `leads/turned-back-redis-take-is-not-withdrawn`.

@@ -16,3 +16,5 @@ differ. The later one would then skip the check for lost fields.
 
 **Tests.** `DeployedTypesTest.ofTwoDeploysThatWouldReplaceOneVersionTheSecondIsRefused` and
 `UserTypesIT.deploysThatRunAtOnceGetAVersionEach`.
+
+**Case.** `operator/two-deploys-one-version`.

@@ -37,3 +37,5 @@ went back may not be among the three. Calls through a shortcut and Redis clients
 
 **Tests.** `DiskSnapshotStoriesTest`, of which `aNewClientGetsNoOldAnswer` is expected to fail, and Python's
 `test_a_client_that_has_seen_later_disks_is_refused` on real nodes.
+
+**Case.** `core/two-disk-snapshots-after-reboot`.

@@ -10,3 +10,5 @@
 and checks again. Entries of older releases refuse the second argument as they did.
 
 **Test.** `HousekeeperTest.ofTwoDrainsThatWereCheckedAgainstTheSameMembersOnlyTheFirstBegins`.
+
+**Case.** `operator/two-drains-overfill`.

@@ -28,3 +28,5 @@ third is stopped needs `trust-disk --all`. A single restart takes one more round
 
 **Tests.** `IdentityStoriesTest.twoFoldersLeftBehindTogetherServeNothingWhileTheThirdNodeIsDown`,
 `twoOldCopiesServeNothingBesideANodeWhoseProcessHasBeenDownSinceTheyWereMade` and `restartsBesideADeadNodeNeedNoOperatorWhileOneProcessRuns`.
+
+**Case.** `core/two-old-folders-after-moves`.

@@ -10,3 +10,5 @@
 ([interrupts](../python-interrupts.md)).
 
 **Test.** `test_interrupts.py::test_an_exception_at_any_line_garbles_no_call_and_loses_nothing` raises a second time after every other exception.
+
+**Case.** `python/two-signals-garble-merge`.

@@ -7,3 +7,5 @@
 **Cause, fix and cost** are those of [the same fault in the log](bad-sector-blocks-start-and-salvage.md). Only the snapshot's group is refilled.
 
 **Test.** `DamageTest.aSnapshotThatCannotBeReadIsDamaged`.
+
+**Case.** `siblings/unreadable-snapshot-stops-node`.

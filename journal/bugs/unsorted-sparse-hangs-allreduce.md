@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `RoomTest.aMalformedContributionFailsItsRoundExceptInOldEntries`.
+
+**Case.** `rounds/unsorted-sparse-hangs-allreduce`.

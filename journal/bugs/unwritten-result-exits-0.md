@@ -9,3 +9,5 @@
 **Fix.** Every command checks its output before it exits, and gives 3, since 1 would say that nothing happened. `call` also prints the result on stderr.
 
 **Test.** `ShellScriptsIT.anItemThatCannotBePrintedGoesToStderr`.
+
+**Case.** `user/unwritten-result-exits-0`.

@@ -13,3 +13,5 @@ covered the record's form, so replicas differed by where their snapshots lay.
 hold those same entries in either form, so it would have brought the mismatch back there.
 
 **Tests.** `SavedClientTest`.
+
+**Case.** `replicas/upgrade-discards-sound-replicas`.

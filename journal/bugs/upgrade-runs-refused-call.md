@@ -10,3 +10,5 @@
 later is unknown to old entries without anybody remembering to say so. A folder that 0.2.0 or 0.3.0 has replayed keeps that release's list.
 
 **Test.** `OldLogsTest`. Its random logs call every method of every release under each.
+
+**Case.** `operator/upgrade-runs-refused-call`.

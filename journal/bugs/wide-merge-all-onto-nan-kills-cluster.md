@@ -16,3 +16,5 @@ logs that already hold such a call replay.
 **Cost.** Such a call is read four times.
 
 **Tests.** `WorkingCopiesTest`, which applies it in a heap of 72 MiB.
+
+**Case.** `rounds/wide-merge-all-onto-nan-kills-cluster`.

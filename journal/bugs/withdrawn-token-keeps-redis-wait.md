@@ -12,3 +12,5 @@ again as the result comes, and an item is then given back.
 **Cost.** A timer for each waiting connection.
 
 **Tests.** `RedisConnectionTest.aWithdrawnTokenEndsAWaitAndItsItemIsPutBack` and `aResultThatComesAfterItsTokenWasWithdrawnIsNotShown`.
+
+**Case.** `doors/withdrawn-token-keeps-redis-wait`.
