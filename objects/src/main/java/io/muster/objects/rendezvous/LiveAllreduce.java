@@ -112,6 +112,11 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return new RoundForecast(open, this::isOver, rules);
     }
 
+    /** The totals of the rounds below this are not kept. */
+    public long forgottenBelow() {
+        return finished.forgottenBelow();
+    }
+
     private void readAndContribute(Arguments arguments, Invocation call) {
         ByteReader in = call.arguments();
         int start = in.position();

@@ -21,7 +21,7 @@ public record RefusedParty(long party, long round) {
     private static final Set<String> CONTRIBUTIONS = Set.of("reduce", "contribute", "allgather", "broadcast");
 
     /** Null if the arguments name no round. Every contribution, and no other method, begins with PARTIES, PARTY and ROUND. */
-    static @Nullable RefusedParty read(ByteReader arguments) {
+    public static @Nullable RefusedParty read(ByteReader arguments) {
         try {
             readScalar(arguments);
             long party = readScalar(arguments) instanceof Long number ? number : -1;

@@ -10,7 +10,9 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +31,15 @@ public final class History {
     private final IdentityHashMap<Exchange, List<Exchange>> unanswered = new IdentityHashMap<>();
 
     private long clock;
-    private long roomRanShortAt = Exchange.NEVER;
+
+    private record SeenShortage(String object, String cause, Shortage shortage) {}
 
     private static final class Namespace {
         /** By identity. */
         final Map<Object, List<Exchange>> calls = new LinkedHashMap<>();
+
+        /** When each was first seen. */
+        final Map<SeenShortage, Long> shortages = new LinkedHashMap<>();
 
         final Chains chains = new Chains();
 
@@ -96,9 +102,9 @@ public final class History {
         namespace.dropConfirmed = Math.min(namespace.dropConfirmed, ++clock);
     }
 
-    /** Some group has had little room, so that from now on an allreduce may do what no caller is told of. */
-    public void roomRanShort() {
-        roomRanShortAt = Math.min(roomRanShortAt, clock);
+    /** Every replica reports it, and so does every replay. The cause tells the logged calls apart. */
+    public void ranShort(long namespace, String allreduce, String cause, Shortage shortage) {
+        namespace(namespace).shortages.putIfAbsent(new SeenShortage(allreduce, cause, shortage), ++clock);
     }
 
     private Namespace namespace(long generation) {
@@ -124,36 +130,37 @@ public final class History {
             } else if (call != null && !call.isUnknown()) {
                 throw new Violation("ran although its namespace was gone by " + end + ": " + call);
             }
-            for (Exchange effect : effectsOfShortage(attempts.getValue(), call)) {
-                byObject.computeIfAbsent(effect.request().name(), _ -> new ArrayList<>())
-                        .add(effect);
-            }
         }
+        namespace.shortages.forEach((seen, instant) -> effectOf(seen, namespace)
+                .ifPresent(effect -> byObject.computeIfAbsent(seen.object, _ -> new ArrayList<>())
+                        .add(Exchange.unanswered("a replica", null, effect, instant)
+                                .during(instant, instant))));
         byObject.values()
                 .forEach(calls -> Linearizability.check(
                         Model.of(calls.getFirst().request().type()), calls));
     }
 
-    /**
-     * A contribution may have been refused, which fails its round, unless the object itself answered it. And the round
-     * that it ended may have pushed out an older one.
-     */
-    private List<Exchange> effectsOfShortage(List<Exchange> attempts, @Nullable Exchange call) {
-        Exchange first = attempts.getFirst();
-        if (roomRanShortAt == Exchange.NEVER
-                || !first.request().isContribution()
-                || attempts.stream().allMatch(attempt -> attempt.ended(Status.NOT_SENT))) {
-            return List.of();
-        }
-        long from = Math.max(first.sent(), roomRanShortAt);
-        ModelRequest forget =
-                ModelRequest.of(first.request().type(), first.request().name(), "forget");
-        Exchange forgetting = Exchange.unanswered(first.caller(), null, forget, from);
-        Exchange refusal = forgetting.asking(first.request().noticeOfRefusal());
-        if (attempts.getLast().ended(Status.FULL)) {
-            return List.of(forgetting, refusal.during(from, attempts.getLast().answered()));
-        }
-        return call != null && call.isUnknown() ? List.of(forgetting, refusal) : List.of(forgetting);
+    /** A refusal counts only if that party was told so, or does not know what became of its contribution. */
+    private static Optional<ModelRequest> effectOf(SeenShortage seen, Namespace namespace) {
+        Stream<List<Exchange>> contributions = namespace.calls.values().stream()
+                .filter(attempts -> attempts.getFirst().request().isContribution()
+                        && attempts.getFirst().request().name().equals(seen.object));
+        return switch (seen.shortage) {
+            case Shortage.Forgetting(long belowRound) ->
+                contributions.findAny().map(_ -> ModelRequest.of("allreduce", seen.object, "forget", belowRound));
+            case Shortage.Refusal(long party, long round) ->
+                contributions
+                        .filter(History::mayHaveBeenRefused)
+                        .map(attempts -> attempts.getFirst().request())
+                        .filter(request -> request.arguments().subList(1, 3).equals(List.of(party, round)))
+                        .findAny()
+                        .map(ModelRequest::noticeOfRefusal);
+        };
+    }
+
+    private static boolean mayHaveBeenRefused(List<Exchange> attempts) {
+        Exchange call = Attempts.asOneCall(attempts);
+        return attempts.getLast().ended(Status.FULL) || (call != null && call.isUnknown());
     }
 
     /** The last instant at which the namespace can have ended. If any instant explains the history, this one does. */

@@ -103,6 +103,10 @@ public final class Machine {
         return canRunCode;
     }
 
+    WatchedAllreduces allreduces() {
+        return cluster.setup().allreduces;
+    }
+
     ReplicaAudit audit() {
         return audit;
     }

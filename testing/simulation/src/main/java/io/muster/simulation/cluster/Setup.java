@@ -39,6 +39,7 @@ public final class Setup {
             List.of(new JunctionSettings(2, 2, 0), new JunctionSettings(100, 2, 20), JunctionSettings.DEFAULT);
 
     final int nodes;
+    final WatchedAllreduces allreduces = new WatchedAllreduces();
     int relays = 1;
     long networkLatency = 200 * MICROSECOND;
     long diskLatency = MILLISECOND;
@@ -190,6 +191,7 @@ public final class Setup {
         return new GroupStates(
                 Stream.of(BuiltInTypes.all(), SystemTypes.all(), moreTypes)
                         .<ObjectType>flatMap(List::stream)
+                        .map(allreduces::inPlaceOf)
                         .toList(),
                 node.forgetAfterMillis(),
                 new Extensions(_ -> new TurnProgram(canRunCode), codeThread));

@@ -4,6 +4,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
 import io.muster.simulation.check.History;
+import io.muster.simulation.check.Shortage;
 import io.muster.simulation.kernel.Violation;
 import io.muster.state.api.Divergence;
 import io.muster.state.api.GroupState;
@@ -33,9 +34,6 @@ final class WatchedStates implements GroupState.Factory {
             Moment.WRITES_DISCARDED,
             "settle",
             Moment.BATCH_IN_DOUBT);
-
-    /** More than all the totals of a simulated allreduce take. */
-    private static final long AMPLE_BYTES = 256 << 10;
 
     private final GroupState.Factory states;
     private final Machine machine;
@@ -112,7 +110,20 @@ final class WatchedStates implements GroupState.Factory {
         return OptionalLong.of(snapshot.digest());
     }
 
+    private void reportShortages(Envelope envelope) {
+        CallView call = envelope.call();
+        for (Shortage shortage : machine.allreduces().takeShortages()) {
+            history.ranShort(
+                    call.namespace(), call.name().toString(), envelope.origin() + "/" + envelope.tag(), shortage);
+            machine.count(
+                    shortage instanceof Shortage.Refusal
+                            ? "round failed for want of room"
+                            : "total forgotten for want of room");
+        }
+    }
+
     private void reportBeginning(Envelope envelope) {
+        machine.allreduces().takeShortages(); // Left by states that only read folders.
         CallView call = envelope.call();
         String identity = call.kind() == CallHeader.POSITIONAL ? history.chainedCalls.identityOf(call) : null;
         if (identity != null) {
@@ -133,6 +144,7 @@ final class WatchedStates implements GroupState.Factory {
             reportBeginning(envelope);
             long waiters = state.view().waiterCount();
             state.apply(envelope, full, replies);
+            reportShortages(envelope);
             Moment ofTasks = MOMENTS_OF_TASKS.get(envelope.call().method().toString());
             if (ofTasks != null) {
                 machine.reached(ofTasks);
@@ -148,6 +160,7 @@ final class WatchedStates implements GroupState.Factory {
             members.forEach(WatchedStates.this::reportBeginning);
             long waiters = state.view().waiterCount();
             Combined outcome = state.applyCombined(members, total, full, replies);
+            reportShortages(members.getFirst());
             if (state.view().waiterCount() > waiters + 1) {
                 machine.count("combined contributions parked");
             }
@@ -269,9 +282,6 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void allow(Room room) {
-            if (room.isFull() || room.forData() < AMPLE_BYTES) {
-                history.roomRanShort();
-            }
             state.allow(room);
         }
     }

@@ -57,7 +57,7 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
                 with(rounds, Copies.with(awaited, call, request.number(0))).release(answers);
             case "forget" -> {
                 answers.ok(call, null);
-                yield forgetOldest().release(answers);
+                yield forgetBelow(request.number(0)).release(answers);
             }
             case "status" -> {
                 long waiting = rounds.values().stream()
@@ -121,17 +121,18 @@ record AllreduceModel(SortedMap<Long, Round> rounds, SortedMap<Integer, Long> aw
         return with(rounds, later);
     }
 
-    private AllreduceModel forgetOldest() {
+    private AllreduceModel forgetBelow(long number) {
         List<Long> over = rounds.entrySet().stream()
                 .filter(round -> round.getValue().isOver())
                 .map(Map.Entry::getKey)
                 .toList();
-        return over.size() <= ALWAYS_KEPT
+        return over.size() <= ALWAYS_KEPT || over.getFirst() >= number
                 ? this
                 : new AllreduceModel(
-                        Copies.without(rounds, over.getFirst()),
-                        awaited,
-                        Math.max(forgottenBelow, over.getFirst() + 1));
+                                Copies.without(rounds, over.getFirst()),
+                                awaited,
+                                Math.max(forgottenBelow, over.getFirst() + 1))
+                        .forgetBelow(number);
     }
 
     private boolean isForgotten(long number) {

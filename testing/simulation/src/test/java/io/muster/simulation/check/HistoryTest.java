@@ -117,42 +117,52 @@ class HistoryTest {
 
     @Test
     void anAllreduceForgetsOnlyWhenShortOfRoom() {
-        for (int round = 0; round < 3; round++) {
-            call(contribution(0, round, 1), null);
-            call(contribution(1, round, 2), null);
-        }
+        finishRounds(3);
         Exchange oldest = send(total(0));
         isBrokenBy(() -> fail(oldest, Status.FAILED), "not linearizable");
-        history.roomRanShort();
+        ranShort(new Shortage.Forgetting(1));
         assertThatThrownBy(history::check).as("the shortage came too late").isInstanceOf(Violation.class);
     }
 
     @Test
-    void aContributionOfUnknownOutcomeMayHaveFailedItsRoundForWantOfRoom() {
-        history.roomRanShort();
+    void anAllreduceForgetsNoMoreThanAReplicaSawItForget() {
+        finishRounds(5);
+        ranShort(new Shortage.Forgetting(1));
+        history.ranShort(RUN, "other-sums", "a call", new Shortage.Forgetting(2));
+        fail(send(total(0)), Status.FAILED);
+        isBrokenBy(() -> fail(send(total(1)), Status.FAILED), "not linearizable");
+    }
+
+    @Test
+    void aContributionOfUnknownOutcomeHasFailedItsRoundOnlyIfAReplicaRefusedIt() {
         send(contribution(0, 0, 1));
+        send(contribution(0, 1, 1));
+        ranShort(new Shortage.Refusal(0, 0));
         fail(send(total(0)), Status.ABORTED);
+        isBrokenBy(() -> fail(send(total(1)), Status.ABORTED), "not linearizable");
+    }
+
+    @Test
+    void aContributionThatSucceededHasNotFailedItsRound() {
         call(contribution(0, 1, 1), null);
+        ranShort(new Shortage.Refusal(0, 1));
         isBrokenBy(() -> fail(send(total(1)), Status.ABORTED), "not linearizable");
     }
 
     @Test
     void aRefusalMayFailItsRoundAfterItsAnswerButNoOtherRound() {
-        history.roomRanShort();
         fail(send(contribution(0, 0, 1)), Status.FULL);
         call(contribution(1, 0, 2), null);
         call(contribution(1, 1, 2), null);
+        ranShort(new Shortage.Refusal(0, 0));
         fail(send(total(0)), Status.ABORTED);
         isBrokenBy(() -> fail(send(total(1)), Status.ABORTED), "not linearizable");
     }
 
     @Test
     void anAllreduceThatIsShortOfRoomKeepsTwoTotals() {
-        history.roomRanShort();
-        for (int round = 0; round < 3; round++) {
-            call(contribution(0, round, 1), null);
-            call(contribution(1, round, 2), null);
-        }
+        finishRounds(3);
+        ranShort(new Shortage.Forgetting(2));
         fail(send(total(0)), Status.FAILED);
         isBrokenBy(() -> fail(send(total(1)), Status.FAILED), "not linearizable");
     }
@@ -307,6 +317,17 @@ class HistoryTest {
 
     private static ModelRequest contribution(int party, int round, long value) {
         return ModelRequest.of("allreduce", "sums", "contribute", 2, party, round, "sum", Vector.of(value));
+    }
+
+    private void finishRounds(int count) {
+        for (int round = 0; round < count; round++) {
+            call(contribution(0, round, 1), null);
+            call(contribution(1, round, 2), null);
+        }
+    }
+
+    private void ranShort(Shortage shortage) {
+        history.ranShort(RUN, "sums", "a call", shortage);
     }
 
     private static ModelRequest total(int round) {
