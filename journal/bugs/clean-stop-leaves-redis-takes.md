@@ -1,14 +1,24 @@
-# A node's clean stop leaves its Redis clients' takes waiting, and they swallow items
+# A node's clean stop left its Redis clients' takes waiting
 
-**Severity: lost items in an ordinary rolling restart.** On db36e382, 12 of 12 items were lost; the control lost none. **38ae9627 has it too.**
+**Found by** the independent test of the fixes for wrong answers.
 
-Redis clients wait in `MUSTER.CALL queue Q take`. Their node gets SIGTERM, they see their connections end, and they take again on another node.
-Items put a second after the node has exited reach nobody. In another run the old takes went on swallowing items for about 5 s.
+**How it showed.** Redis clients waited in `take`, their node got SIGTERM, and they took again at another node. Twelve of twelve items that
+were put after the node had exited reached nobody. A new script lost 21 of 21 items, permits and jobs of a deployed type, and as many after a
+drain. Release 0.3.0 has the bug too.
 
-Breaks docs/redis.md (a take needs a client that is there: closing the connection withdraws the call; R8). It is inside O18's ten seconds, but here
-no client died, and the node stopped in good order.
+**Cause.** Only the node knows the ids of its Redis clients' calls, and it exited without a word about them. Takes and acquires lapsed five
+seconds later. A deployed type's wait never did, and not even closing the connection ended it.
 
-**Likely cause** (read, not confirmed). `Server.stop` hands over primaries and exits, without withdrawing the Redis port's takes or waiting for `AbandonedTake`. Only the lapse ends them.
+**Fix.** From the start of a stop or a drain, `Departure` lets no take begin and withdraws those under way. A stop waits for the answers, for
+items to be written to their sockets, and for whatever is being given back, and only then hands over. After two seconds it closes the
+connections that still hold part of an item, which gives those back too. An unnamed wait on a deployed type is ended by a copy with a limit of 0,
+at a stop and when its client closes. That copy is no withdrawal, so a call that need not wait still runs for a client such as `nc -N`.
 
+A node that is killed or fenced off can do none of this. [known-dead-taker-loses-item.md](known-dead-taker-loses-item.md) has the rule for that.
 
-**Found by** the independent test of the fixes for wrong answers. It is open: no fix has been tried, and it has no test yet.
+**Cost.** A stop may spend four of its ten seconds here. A node serves no Redis takes while it is being drained. A client that shuts its
+sending half gets `WITHDRAWN` for a deployed call that would wait.
+
+**Tests.** `RedisStopIT`, and in `RedisConnectionTest` `aNodeStopsOnlyOnceItsTakeIsWithdrawnAndWhatThatGotIsPutBack`,
+`aStoppingNodePutsBackAnItemThatItsClientIsSlowToRead`, `noTakeBeginsAtANodeThatIsBeingDrained` and
+`aDeployedWaitEndsWithItsClientsInputAndNothingBehindItRuns`.

@@ -294,6 +294,10 @@ public final class Node {
         return epochs.isReadyToStop();
     }
 
+    public boolean isDraining() {
+        return readiness.isDraining();
+    }
+
     public boolean isRemoved() {
         return housekeeper.isRemoved();
     }

@@ -139,7 +139,7 @@ final class Readiness {
     }
 
     /** Its clients move early, as a new welcome lists today's nodes. Later, all those that they know may be gone. */
-    private boolean isDraining() {
+    boolean isDraining() {
         Member member = map.get().member(self);
         return map.get().hasRemoved(self) || (member != null && member.state() == Member.State.DRAINING);
     }

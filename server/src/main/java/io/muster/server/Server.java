@@ -22,6 +22,7 @@ import io.muster.server.net.EventThread;
 import io.muster.server.net.Fatal;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
@@ -50,6 +51,7 @@ public final class Server implements PeerNetwork.Receiver {
     private final PeerNetwork peers;
     private final Node node;
     private final Traffic traffic = new Traffic();
+    private final Departure redisDeparture = new Departure();
 
     private final Security security;
     private final CompletableFuture<Optional<String>> removed = new CompletableFuture<>();
@@ -137,11 +139,13 @@ public final class Server implements PeerNetwork.Receiver {
     /** Hands over the node's primaries and moves its clients on. Waits a bounded time for that. */
     public void stop() {
         LOG.info("Stopping");
+        readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS);
+        redisDeparture.stop(); // First, since a node that has handed over passes no calls on.
         nodeThread.execute(() -> {
             stopping = true;
             node.beginShutdown();
         });
-        readyToStop.completeOnTimeout(null, HAND_OVER_SECONDS, TimeUnit.SECONDS).join();
+        readyToStop.join();
         LOG.info("Stopped");
     }
 
@@ -186,7 +190,7 @@ public final class Server implements PeerNetwork.Receiver {
     private void serveSidePorts(SidePorts ports, List<RelayHost> relays, Address address) {
         Monitor monitor = new Monitor(node, nodeThread, traffic, ports.thread());
         ports.serve(
-                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES),
+                new RedisPort(node.map().clusterId(), security::roleOf, MEMORY_BYTES, redisDeparture),
                 relays,
                 new HttpPort(monitor, address.toString(), security::client, security::roleOf));
     }
@@ -211,6 +215,7 @@ public final class Server implements PeerNetwork.Receiver {
     private boolean turn() {
         boolean again = node.turn();
         wakeWithin(node.millisUntilTick());
+        redisDeparture.setDraining(node.isDraining());
         if (stopping && node.isReadyToStop()) {
             readyToStop.complete(null);
         }

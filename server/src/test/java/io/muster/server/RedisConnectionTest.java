@@ -14,6 +14,7 @@ import io.muster.protocol.Values;
 import io.muster.server.net.Address;
 import io.muster.server.net.Transport;
 import io.muster.server.peer.PeerNetwork;
+import io.muster.server.redis.Departure;
 import io.muster.server.redis.RedisPort;
 import io.muster.state.records.Envelope;
 import io.netty.channel.Channel;
@@ -33,6 +34,7 @@ class RedisConnectionTest {
     private static final String TAKE = "MUSTER.CALL queue jobs take\r\n";
 
     private final Endpoint node = new Endpoint("test", 0, PeerNetwork.Bounds.forMemory(0), Transport.best());
+    private final Departure departure = new Departure();
     private volatile boolean revoked;
     private Socket client;
     private Channel channel;
@@ -41,7 +43,7 @@ class RedisConnectionTest {
 
     @BeforeEach
     void connect() throws Exception {
-        RedisPort port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0);
+        RedisPort port = new RedisPort("test", _ -> new Role(Role.Rank.CLIENT, null, () -> revoked), 0, departure);
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         Address address = Endpoint.freeAddress();
         new Acceptor(node.host.thread(), socket -> {
@@ -88,6 +90,59 @@ class RedisConnectionTest {
         assertThat(rest()).startsWith("-NOAUTH");
         answer(next(), Values.result("job"));
         assertThat(next().call.method().toString()).isEqualTo("put");
+    }
+
+    @Test
+    void aNodeStopsOnlyOnceItsTakeIsWithdrawnAndWhatThatGotIsPutBack() throws Exception {
+        send(TAKE);
+        next();
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(departure::stop, Thread::startVirtualThread);
+        Forwarded withdrawal = next();
+        assertThat(withdrawal.call.isWithdrawal()).isTrue();
+        answer(withdrawal, Values.result("job"));
+        Forwarded put = next();
+        assertThat(put.call.method().toString()).isEqualTo("put");
+        answer(put, Values.result(1L));
+        assertThat(rest()).startsWith("-WITHDRAWN the node is stopping");
+        stopped.get();
+    }
+
+    @Test
+    void aStoppingNodePutsBackAnItemThatItsClientIsSlowToRead() throws Exception {
+        send(TAKE);
+        answer(next(), Values.result("x".repeat(12_000_000)));
+        assertThat(client.getInputStream().read()).isEqualTo('$');
+        CompletableFuture<Void> stopped = CompletableFuture.runAsync(departure::stop, Thread::startVirtualThread);
+        Forwarded put = next();
+        while (put.call.method().toString().equals("receipt")) {
+            answer(put, Status.WITHDRAWN.result(""));
+            put = next();
+        }
+        assertThat(put.call.method().toString()).isEqualTo("put");
+        answer(put, Values.result(1L));
+        stopped.get();
+        assertThat(rest()).hasSizeLessThan(12_000_000);
+    }
+
+    @Test
+    void noTakeBeginsAtANodeThatIsBeingDrained() throws Exception {
+        departure.setDraining(true);
+        send("PING\r\n" + TAKE);
+        assertThat(rest()).startsWith("+PONG\r\n-WITHDRAWN");
+        assertThat(node.forwarded).isEmpty();
+    }
+
+    @Test
+    void aDeployedWaitEndsWithItsClientsInputAndNothingBehindItRuns() throws Exception {
+        send("MUSTER.CALL inbox jobs next\r\nINCR done\r\n");
+        Forwarded wait = next();
+        client.shutdownOutput();
+        Forwarded copy = next();
+        assertThat(copy.call.waitLimitMillis()).isZero();
+        assertThat(copy.call.sequence()).isEqualTo(wait.call.sequence());
+        answer(wait, Status.WAIT_LIMIT.result(""));
+        answer(copy, Status.WAIT_LIMIT.result(""));
+        assertThat(rest()).matches("-WITHDRAWN[^\r]*\r\n");
     }
 
     @Test

@@ -39,7 +39,8 @@ final class AbandonedTake {
     private AbandonedTake(RedisCaller of, int callBytes, BiConsumer<Status, ByteReader> answer) {
         this.answer = answer;
         caller = of.detached();
-        memory = of.memory();
+        memory = of.port().memory();
+        of.port().departure().hold();
         bytes = BOOKKEEPING_BYTES + (long) callBytes;
         memory.take(bytes);
         deadline = caller.after(PATIENCE_MILLIS, this::onOverdue);
@@ -49,6 +50,11 @@ final class AbandonedTake {
     static void withdraw(RedisCaller of, byte[] call, BiConsumer<Status, ByteReader> answer) {
         call[0] |= CallHeader.WITHDRAW | CallHeader.RETRY;
         new AbandonedTake(of, call.length, answer).send(out -> out.raw(call));
+    }
+
+    /** For a deployed type's call, which can only be made to end at its limit. The first copy gets the answer too. */
+    static void stopWaiting(RedisCaller of, byte[] call) {
+        new AbandonedTake(of, call.length, (_, _) -> {}).send(out -> CallHeader.copyWithNoTimeLeft(out, call));
     }
 
     static void giveBack(RedisCaller of, long namespace, ByteWriter operation, Runnable done) {
@@ -71,8 +77,8 @@ final class AbandonedTake {
             if (status == Status.EXPIRED) {
                 warn();
             }
+            answer.accept(status, result); // First, so that a return begins while this still holds the node.
             end();
-            answer.accept(status, result);
         });
     }
 
@@ -95,5 +101,6 @@ final class AbandonedTake {
         deadline.cancel(false);
         memory.giveBack(bytes);
         caller.close();
+        caller.port().departure().release();
     }
 }

@@ -32,6 +32,7 @@ final class AnyCall {
     private final boolean onlyReads;
     private final boolean takes;
     private final boolean waits;
+    private final boolean isDeployed;
     private final boolean outlivesWaitLimit;
     private final String type;
     private final byte[] name;
@@ -43,7 +44,11 @@ final class AnyCall {
     private long waitLimitMillis = CallHeader.NO_WAIT_LIMIT;
     private Stage stage = Stage.UNSENT;
     private boolean endsConnection;
+    private @Nullable String whyCutShort;
     private @Nullable Runnable givingBack;
+
+    /** The call, once a copy of it is on its way. It must then keep its number even if it is turned back. */
+    private byte @Nullable [] copied;
 
     private enum Stage {
         UNSENT,
@@ -74,10 +79,13 @@ final class AnyCall {
         boolean waitsToTake = (type.equals("queue") && method.equals("take"))
                 || (type.equals("semaphore") && method.equals("acquire"));
         takes = waitsToTake || (type.equals("queue") && method.equals("poll") && client == null);
+        isDeployed = !type.startsWith("$")
+                && BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
         waits = waitsToTake
                 || method.equals("await")
                 || type.matches("allreduce|tasks")
-                || BuiltInTypes.all().stream().noneMatch(known -> known.name().equals(type));
+                || isDeployed
+                || type.startsWith("$");
         outlivesWaitLimit = (type.equals("barrier") && method.equals("await") && words.length > at + 4)
                 || (type.equals("allreduce") && method.matches("reduce|allgather|broadcast"));
         operation.blob(words[at]).blob(words[at + 1]).blob(words[at + 2]);
@@ -111,6 +119,11 @@ final class AnyCall {
         return takes;
     }
 
+    /** Whether it must not wait once its client has gone. A deployed type's method may take something too. */
+    private boolean needsItsClient() {
+        return takes || (isDeployed && client == null);
+    }
+
     boolean isUnderWay() {
         return stage != Stage.ANSWERED;
     }
@@ -137,12 +150,17 @@ final class AnyCall {
         }
     }
 
-    /** Takes the call back, if it takes and has not been answered. The connection's caller is then closed. */
+    /** Takes the call back, if it needs its client and has not been answered. A take closes the connection's caller. */
     void withdraw(String reason) {
-        if (!takes || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
+        if (!needsItsClient() || stage == Stage.WITHDRAWING || stage == Stage.ANSWERED) {
             return;
         }
-        byte[] sent = caller.abandon();
+        if (!takes) {
+            stopWaiting(reason);
+            return;
+        }
+        byte[] sent = caller.sentCall();
+        caller.close();
         endsConnection = true;
         Runnable answerWithdrawn = () -> {
             fail(Status.WITHDRAWN + " " + reason);
@@ -164,6 +182,17 @@ final class AnyCall {
                 afterWithdrawal.run();
             }
         });
+    }
+
+    /** A deployed call that need not wait is answered as usual, and the commands behind it run. */
+    private void stopWaiting(String reason) {
+        whyCutShort = waitLimitMillis == 0 ? whyCutShort : reason;
+        waitLimitMillis = 0;
+        copied = stage == Stage.SENT ? caller.sentCall() : null;
+        if (copied != null) {
+            stage = Stage.WITHDRAWING;
+            AbandonedTake.stopWaiting(caller, copied);
+        }
     }
 
     private boolean takeOption(String option, byte[] value) {
@@ -231,6 +260,10 @@ final class AnyCall {
     }
 
     private void write(ByteWriter out) {
+        if (copied != null) {
+            CallHeader.copyWithNoTimeLeft(out, copied);
+            return;
+        }
         if (client == null) {
             caller.writeHeader(out, onlyReads, generation, waitLimitMillis);
         } else {
@@ -250,6 +283,12 @@ final class AnyCall {
         if (caller.isRevoked()) {
             endsConnection = true;
             fail(RedisSession.TOKEN_WITHDRAWN);
+        } else if (status == Status.NOT_SENT && copied != null) {
+            endsConnection = true;
+            fail(failure(Status.NO_ANSWER, result));
+        } else if (status == Status.WAIT_LIMIT && whyCutShort != null) {
+            endsConnection = true;
+            fail(Status.WITHDRAWN + " " + whyCutShort);
         } else if (status == Status.WAIT_LIMIT && outlivesWaitLimit) {
             fail(failure(status, result) + ", and a named party's arrival still counts");
         } else if (status != Status.OK) {

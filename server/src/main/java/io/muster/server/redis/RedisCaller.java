@@ -1,7 +1,6 @@
 package io.muster.server.redis;
 
 import io.muster.ext.redis.RedisScript;
-import io.muster.node.flow.Credits;
 import io.muster.node.relay.Connection;
 import io.muster.node.relay.Relay;
 import io.muster.node.relay.Role;
@@ -36,7 +35,7 @@ final class RedisCaller implements Connection {
     private static final int FLAGS_OFFSET = 2;
 
     private final RelayHost host;
-    private final Credits memory;
+    private final RedisPort port;
     private final Owner owner;
     private final CallNumbers numbers;
     private @Nullable Role role;
@@ -79,14 +78,14 @@ final class RedisCaller implements Connection {
     private record Call(
             Consumer<ByteWriter> content, IntUnaryOperator replyBytes, BiConsumer<Status, ByteReader> answer) {}
 
-    RedisCaller(RelayHost host, Credits memory, Owner owner) {
-        this(host, memory, owner, new CallNumbers());
+    RedisCaller(RelayHost host, RedisPort port, Owner owner) {
+        this(host, port, owner, new CallNumbers());
     }
 
-    private RedisCaller(RelayHost host, Credits memory, Owner owner, CallNumbers numbers) {
+    private RedisCaller(RelayHost host, RedisPort port, Owner owner, CallNumbers numbers) {
         this.numbers = numbers;
         this.host = host;
-        this.memory = memory;
+        this.port = port;
         this.owner = owner;
     }
 
@@ -117,13 +116,13 @@ final class RedisCaller implements Connection {
     }
 
     private RedisCaller inSameRole(Owner itsOwner, CallNumbers itsNumbers) {
-        RedisCaller other = new RedisCaller(host, memory, itsOwner, itsNumbers);
+        RedisCaller other = new RedisCaller(host, port, itsOwner, itsNumbers);
         other.actAs(Objects.requireNonNull(role));
         return other;
     }
 
-    Credits memory() {
-        return memory;
+    RedisPort port() {
+        return port;
     }
 
     boolean isRevoked() {
@@ -187,13 +186,11 @@ final class RedisCaller implements Connection {
         attempt();
     }
 
-    /** Closes, and returns the call that was under way if a group may have seen it. */
-    byte @Nullable [] abandon() {
-        byte[] call = underWay == null || sent == null || turnedBack
+    /** The call under way, if a group may have seen it. */
+    byte @Nullable [] sentCall() {
+        return underWay == null || sent == null || turnedBack
                 ? null
                 : Arrays.copyOfRange(sent.array(), FLAGS_OFFSET, sent.size());
-        close();
-        return call;
     }
 
     @Override
@@ -211,7 +208,7 @@ final class RedisCaller implements Connection {
             return;
         }
         int held = length < UNCOUNTED_RESULT_BYTES ? 0 : call.replyBytes.applyAsInt(length);
-        memory.take(held);
+        port.memory().take(held);
         ByteReader reply = new ByteReader(Arrays.copyOf(frames, length));
         reply.skip(Integer.BYTES + 1);
         reply.varint(); // The request id.
@@ -223,7 +220,7 @@ final class RedisCaller implements Connection {
         } else {
             host.thread().execute(() -> {
                 boolean answered = finish(status, reply);
-                memory.giveBack(held);
+                port.memory().giveBack(held);
                 if (answered) {
                     owner.afterAnswer();
                 }

@@ -63,6 +63,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     private final StallDetector slowOutput = new StallDetector(1, PATIENCE_CHECKS_WITH_READER);
     private final WaitWatch waitWatch;
     private long repliesPutOffBefore;
+    private int unwrittenTakes;
     private boolean waitCheckDue;
     private boolean shrinkDue;
     private @Nullable RedisError lastWords;
@@ -82,8 +83,8 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         thread = relay.thread();
         channel.config().setRecvByteBufAllocator(reads.maxMessagesPerRead(1));
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, SendBuffer.UNSENT_IN_KERNEL_BYTES);
-        conversation = new RedisSession(
-                port, new RedisCaller(relay, port.memory(), this), replies, decoder::trust, this::advance);
+        conversation =
+                new RedisSession(port, new RedisCaller(relay, port, this), replies, decoder::trust, this::advance);
         waitWatch = new WaitWatch(channel, conversation);
     }
 
@@ -92,14 +93,34 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
         Runnable givingBack = conversation.handOverTaken();
         if (givingBack != null) {
             flush();
+            unwrittenTakes++;
+            port.departure().hold();
             // This fails only if the reply's last byte never reached the socket, so the client cannot have had it.
-            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> {
-                if (!written.isSuccess()) {
-                    thread.execute(givingBack);
-                }
-            });
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(written -> thread.execute(() -> {
+                        if (!written.isSuccess()) {
+                            givingBack.run();
+                        }
+                        unwrittenTakes--;
+                        port.departure().release();
+                    }));
         }
         advance();
+    }
+
+    EventThread thread() {
+        return thread;
+    }
+
+    void withdraw(String reason) {
+        conversation.withdraw(reason);
+    }
+
+    /** What it has yet to write is then given back. */
+    void closeIfHoldingTaken() {
+        if (unwrittenTakes > 0) {
+            channel.close();
+        }
     }
 
     /** Commands that have overrun their share may be waiting for these very replies, which then go one at a time. */
@@ -116,6 +137,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        port.departure().add(this);
         watch();
     }
 
@@ -162,6 +184,7 @@ final class RedisConnection extends ChannelInboundHandlerAdapter implements Redi
     public void channelInactive(ChannelHandlerContext context) {
         ending = true;
         conversation.close();
+        port.departure().remove(this);
         port.memory().giveBack(reservedBytes + reservedReplyBytes);
         port.commands().giveBack(reservedBytes);
         reservedBytes = reservedReplyBytes = 0;

@@ -28,10 +28,12 @@ public record RedisPort(
         Credits parked,
         AtomicInteger waiting,
         AtomicLong repliesPutOff,
-        AtomicInteger pipelining) {
+        AtomicInteger pipelining,
+        Departure departure) {
     private static final long LEAST_BYTES = 96 << 20;
 
-    public RedisPort(String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes) {
+    public RedisPort(
+            String clusterId, Function<String, @Nullable Role> authenticate, long memoryBytes, Departure departure) {
         this(
                 clusterId,
                 authenticate,
@@ -40,7 +42,8 @@ public record RedisPort(
                 new Credits(Math.max(LEAST_BYTES, memoryBytes / 8) / 2),
                 new AtomicInteger(),
                 new AtomicLong(),
-                new AtomicInteger());
+                new AtomicInteger(),
+                departure);
     }
 
     /** Call it on the relay's thread. */

@@ -40,6 +40,7 @@ final class RedisSession {
     private final String clusterId;
     private final Credits memory;
     private final Credits parked;
+    private final Departure departure;
     private final Runnable afterWithdrawal;
     private final RedisCaller caller;
     private final Lanes lanes;
@@ -72,6 +73,7 @@ final class RedisSession {
         this.afterWithdrawal = afterWithdrawal;
         memory = port.memory();
         parked = port.parked();
+        departure = port.departure();
         this.caller = caller;
         lanes = new Lanes(caller, replies);
         waves = new ReadWaves(caller);
@@ -170,6 +172,10 @@ final class RedisSession {
     /** The client may have gone. A take that is under way is withdrawn, and none begins. */
     void takeNoMore(String reason) {
         whyNoTakes = reason;
+        withdraw(reason);
+    }
+
+    void withdraw(String reason) {
         if (lastCall != null) {
             lastCall.withdraw(reason);
         }
@@ -246,9 +252,11 @@ final class RedisSession {
             connectionCommands.requireAuthentication();
             lastCall = new AnyCall(request, clusterId, caller, reply(), afterWithdrawal);
             callBytes = request.weight;
-            if (whyNoTakes != null && lastCall.takes()) {
-                lastCall.withdraw(whyNoTakes);
-            } else {
+            String refusal = whyNoTakes == null ? departure.refusal() : whyNoTakes;
+            if (refusal != null) {
+                lastCall.withdraw(refusal);
+            }
+            if (refusal == null || !lastCall.takes()) {
                 lastCall.send();
             }
         } else if (request.keyword.equals("muster.order")) {
