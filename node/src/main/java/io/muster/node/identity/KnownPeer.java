@@ -1,5 +1,7 @@
 package io.muster.node.identity;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What this run knows of the process that speaks for another node. */
@@ -50,6 +52,10 @@ final class KnownPeer {
     /** Another process claims to be this node. */
     static final class Challenge {
         final long since;
+
+        /** When each challenging process was first heard, by its nonce. */
+        final Map<Long, Long> firstClaimAt = new HashMap<>();
+
         String address;
         long lastClaimAt;
         long probedAt;

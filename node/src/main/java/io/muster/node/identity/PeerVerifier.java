@@ -192,7 +192,9 @@ final class PeerVerifier {
         challenge.address = challenger;
         challenge.lastClaimAt = clock.now();
         peer.challenge = challenge;
-        if (peer.rank != null && peer.aliveAt > challenge.since && clock.now() - peer.aliveAt < VACANCY_MILLIS / 2) {
+        // An answer from before that may be the last of the very process that the claimant has succeeded.
+        long firstClaimAt = challenge.firstClaimAt.computeIfAbsent(claimed.nonce(), _ -> clock.now());
+        if (peer.rank != null && peer.aliveAt > firstClaimAt && clock.now() - peer.aliveAt < VACANCY_MILLIS / 2) {
             String address = String.valueOf(contacts.addressOf(peer));
             contacts.send(peer, challenger, new InUse(claimed.nonce(), peer.rank, address));
         }

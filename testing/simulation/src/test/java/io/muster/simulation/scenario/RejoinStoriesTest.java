@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNull;
@@ -47,6 +48,29 @@ class RejoinStoriesTest extends Story {
         within(10 * SECOND, () -> !b.isMember());
         assertThat(moved.isMember()).isTrue();
         assertThat(firstEpochOf(b)).isZero();
+    }
+
+    /** Seed 1021. A's clock leaves out its pause, so it takes the dead process's last answer for a fresh one. */
+    @ParameterizedTest
+    @CsvSource({"900", "950", "1000", "1050"})
+    void aProcessDoesNotGiveWayToTheOneThatDiedBeforeItStarted(long pauseMillis) {
+        Machine stray = cluster.copyToNewMachine(b);
+        MemoryDisk.Copy old = b.drive().disk().copy();
+        add(5);
+        stray.start();
+        world.runFor(SECOND);
+        stray.abandon();
+        b.cutPower();
+        b.drive().disk().restore(old);
+        b.start();
+        world.runFor(20 * MILLISECOND);
+        Runnable wake = a.pause();
+        world.runFor(pauseMillis * MILLISECOND);
+        wake.run();
+        world.runFor(2 * SECOND);
+
+        assertThat(b.isMember()).isTrue();
+        untilHealthy();
     }
 
     @Test
