@@ -45,7 +45,11 @@ public final class LazyState {
     /** The other thread, which a node's groups share, and the way back from it. */
     public record Worker(Executor thread, CallRuns runs, long worthWakingBytes, Executor nodeThread) {}
 
-    private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow) {}
+    private record Owed(List<Entry> entries, long bytes, Replies replies, boolean isSlow, Executor around) {
+        Owed(List<Entry> entries, long bytes, Replies replies) {
+            this(entries, bytes, replies, false, Runnable::run);
+        }
+    }
 
     public record Size(long bytes, long objects, long waiters, StateView.Charges charges, boolean restoring) {
         public static final Size NONE = new Size(0, 0, 0, new StateView.Charges(0, 0), false);
@@ -102,18 +106,26 @@ public final class LazyState {
     /** Applies an entry on this thread. */
     public void applyNow(Entry calls, Replies replies) {
         get();
-        apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies, false));
+        apply(nodeRuns, new Owed(List.of(calls), calls.bytes().length, replies));
     }
 
-    /** Has the other thread apply a slow entry, or one in {@link Pieces}, and then wake the node thread. */
-    public void applyAside(List<Entry> entries, Replies replies) {
+    /**
+     * Has the other thread apply a slow entry, or one in {@link Pieces}, and then wake the node thread.
+     *
+     * @param around is given the work when its turn has come, and must run it at once
+     */
+    public void applyAside(List<Entry> entries, Replies replies, Executor around) {
         if (aside != null) {
             get();
         }
         handOver();
         long bytes = entries.stream().mapToLong(entry -> entry.bytes().length).sum();
         aside = new Owed(
-                new ArrayList<>(entries), bytes, replies == Replies.NONE ? replies : new LateReplies(replies), true);
+                new ArrayList<>(entries),
+                bytes,
+                replies == Replies.NONE ? replies : new LateReplies(replies),
+                true,
+                around);
         owe(aside);
     }
 
@@ -167,7 +179,7 @@ public final class LazyState {
     }
 
     private Owed takeGathered() {
-        Owed taken = new Owed(gathered, gatheredBytes, Replies.NONE, false);
+        Owed taken = new Owed(gathered, gatheredBytes, Replies.NONE);
         gathered = new ArrayList<>();
         gatheredBytes = 0;
         return taken;
@@ -186,7 +198,7 @@ public final class LazyState {
         if (next == null) {
             return owedBytes.get() > 0;
         }
-        apply(runs, next);
+        next.around.execute(() -> apply(runs, next));
         lastSize = Size.of(state);
         boolean more = owedBytes.addAndGet(-next.bytes) > 0;
         if (next.isSlow) {

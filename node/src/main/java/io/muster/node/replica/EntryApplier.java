@@ -11,6 +11,7 @@ import io.muster.protocol.ByteReader;
 import io.muster.replication.Entry;
 import io.muster.state.core.Replies;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Gives one replica's committed entries to its state, each by its kind and on the thread that suits its cost. */
 final class EntryApplier {
@@ -42,7 +43,8 @@ final class EntryApplier {
     /** The entries that the start found may be what ended the last run, so each is noted in {@link FailedStarts}. */
     private long watchedIndex;
 
-    private int watchedStep = NO_STEP;
+    /** Whether the last entry was one of those, and its growth has yet to be counted. */
+    private boolean isWatched;
 
     /** Whether the last entry that was applied went to the other thread, and no turn has been spent on the rest since. */
     private boolean wentAside;
@@ -97,9 +99,8 @@ final class EntryApplier {
                 return;
             }
             endWatchedStep();
-            if (index < watchedIndex) {
-                watchedStep = groups.leftOut.starts.begin(group.id, index + 1);
-            }
+            isWatched = index < watchedIndex;
+            int step = isWatched ? groups.leftOut.starts.begin(group.id, index + 1) : NO_STEP;
             group.lackedRoom = null;
             Entry entry = group.replica.log().entryAt(++index);
             bytes += entry.bytes().length;
@@ -119,15 +120,17 @@ final class EntryApplier {
             if (!wentAside) {
                 endWatchedStep();
             }
+            if (step != NO_STEP) {
+                groups.leftOut.starts.end(step);
+            }
         }
     }
 
     /** It waits for the entry, if that was left to the other thread. */
     void endWatchedStep() {
-        if (watchedStep != NO_STEP) {
+        if (isWatched) {
             group.state();
-            groups.leftOut.starts.end(watchedStep);
-            watchedStep = NO_STEP;
+            isWatched = false;
             groups.leftOut.count(group);
         }
     }
@@ -141,8 +144,7 @@ final class EntryApplier {
         boolean isSlow = lazy.cost.isSlow(entry.bytes().length)
                 || group.offer.wantedBytes(services.clock().now()) >= SLOW_GROWTH_BYTES;
         if (isSlow && !groups.isLoading()) {
-            lazy.applyAside(List.of(entry), replies());
-            wentAside = true;
+            applyAside(List.of(entry));
         } else if (!group.isPrimary() && !groups.isLoading() && lazy.hasRoom()) {
             lazy.defer(entry);
         } else {
@@ -159,9 +161,16 @@ final class EntryApplier {
         if (groups.isLoading()) {
             group.lazyState().applyNow(Pieces.join(all), Replies.NONE);
         } else {
-            group.lazyState().applyAside(all, replies());
-            wentAside = true;
+            applyAside(all);
         }
+    }
+
+    /** A death while the entry waits for the other thread is not its doing, so it is noted only while it runs. */
+    private void applyAside(List<Entry> entries) {
+        long place = index;
+        Executor around = isWatched ? work -> groups.leftOut.starts.take(group.id, place, work) : Runnable::run;
+        group.lazyState().applyAside(entries, replies(), around);
+        wentAside = true;
     }
 
     private Replies replies() {

@@ -41,7 +41,8 @@ final class FailedStarts {
         note.putInt(OVERFULL_AT, 0);
 
         List<Step> deaths = takeSteps(DEATHS_AT, MOST_DEATHS);
-        deaths.addAll(takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY));
+        // A step is noted twice while one thread hands it to another.
+        takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY).stream().distinct().forEach(deaths::add);
         List<Step> latest = deaths.subList(Math.max(0, deaths.size() - MOST_DEATHS), deaths.size());
         for (int row = 0; row < latest.size(); row++) {
             Step death = latest.get(row);
@@ -66,8 +67,15 @@ final class FailedStarts {
         note.putInt(OVERFULL_AT, overfull ? 1 : 0);
     }
 
+    /** Any thread may take a step. One that throws stays noted. */
+    void take(int group, long place, Runnable step) {
+        int row = begin(group, place);
+        step.run();
+        end(row);
+    }
+
     /** Returns what to give {@link #end}. The place is an entry's index, or the negative number of a snapshot's chunk. */
-    int begin(int group, long place) {
+    synchronized int begin(int group, long place) {
         int row = 0;
         while (row < MOST_UNDER_WAY - 1 && note.getLong(UNDER_WAY_AT + row * STEP_BYTES) != 0) {
             row++;
@@ -76,7 +84,7 @@ final class FailedStarts {
         return row;
     }
 
-    void end(int row) {
+    synchronized void end(int row) {
         note.putLong(UNDER_WAY_AT + row * STEP_BYTES, 0);
     }
 

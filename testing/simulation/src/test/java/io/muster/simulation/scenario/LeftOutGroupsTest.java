@@ -1,9 +1,11 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.replica.GroupReplica;
 import io.muster.node.status.Absence;
 import io.muster.node.status.NodeStatus;
 import io.muster.objects.core.DeclaredType;
@@ -11,8 +13,10 @@ import io.muster.objects.core.Invocation;
 import io.muster.objects.core.LiveObject;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.ByteReader;
+import io.muster.simulation.cluster.Moment;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.state.core.Slots;
 import java.util.List;
@@ -63,6 +67,35 @@ class LeftOutGroupsTest extends Story {
         untilHealthy();
         assertThat(c.drive().disk().list()).noneMatch(name -> name.startsWith("damaged-"));
         assertReturns(clientOnlyOf(c).call(GET), 3L);
+    }
+
+    /** Seed 110005910. */
+    @Test
+    void anEntryThatOnlyWaitedForTheOtherThreadIsNotBlamedForTwoKills() {
+        world.runFor(SECOND);
+        long before = c.replica(groupOfObjects()).orElseThrow().appliedIndex();
+        writer.call(ModelRequest.of("value", TAG, "set", new byte[140_000]));
+        until(c, Moment.ENTRY_LOGGED);
+        Cut noNewsOfTheCommit = network.drop(around(c));
+        world.runFor(100 * MILLISECOND);
+        c.crash();
+        noNewsOfTheCommit.heal();
+
+        for (int kills = 0; kills < 2; kills++) {
+            c.start();
+            GroupReplica replica = c.running().node().replicas().stream()
+                    .filter(held -> held.id == groupOfObjects())
+                    .findFirst()
+                    .orElseThrow();
+            assertThat(replica.appliedIndex()).isLessThanOrEqualTo(before);
+            assertThat(world.runUntil(() -> replica.appliedIndex() > before, 5 * SECOND))
+                    .isTrue();
+            c.cutPower();
+        }
+        c.start();
+
+        assertThat(c.running().status().absences()).isEmpty();
+        untilHealthy();
     }
 
     @Test
