@@ -4,13 +4,11 @@ import io.muster.cli.common.ClusterOptions;
 import io.muster.cli.common.CommandFailure;
 import io.muster.cli.common.Json;
 import io.muster.client.Muster;
-import io.muster.client.MusterException;
 import io.muster.client.Namespace;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
 import io.muster.protocol.Limits;
-import io.muster.protocol.Status;
-import io.muster.server.monitor.Ranges;
+import io.muster.protocol.Operation;
 import io.muster.server.text.ValueText;
 import io.muster.state.core.Slots;
 import java.io.IOException;
@@ -21,10 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -217,15 +215,9 @@ public final class CallCommand implements Callable<Integer> {
             return WAITS.contains(method);
         }
         try (Muster asker = cluster.client().deadline(DEFAULT_TIMEOUT).build()) {
-            int slot = Slots.ofName(name);
-            return DeployedType.in(new Ranges(asker).read(slot, slot + 1, "types")).stream()
-                    .anyMatch(deployed -> deployed.name().equals(type)
-                            && "waits".equals(deployed.methods().get(method)));
-        } catch (CompletionException failure) {
-            if (failure.getCause() instanceof MusterException refused && refused.status() == Status.DENIED) {
-                return true; // A worker's token may not look at types.
-            }
-            throw failure;
+            String slot = Integer.toString(Slots.ofName(name));
+            return asker.read(Operation.RANGE_TYPE, slot, "waits", type, method) instanceof Map<?, ?> answer
+                    && Objects.equals(answer.get("waits"), true);
         }
     }
 

@@ -96,6 +96,11 @@ final class Deployments {
         }
     }
 
+    boolean waits(String name, String method) {
+        return types.stored().get(name) instanceof UserType type
+                && "waits".equals(type.methods().get(method));
+    }
+
     List<Map<String, Object>> describe() {
         return all(types.stored())
                 .map(type -> Map.<String, Object>of(

@@ -136,8 +136,9 @@ public class UserCalls implements CallHook {
     }
 
     /**
-     * The methods are {@code types} (a read), {@code deploy VERSION JAR METHODS [REPLACED]}, where METHODS maps each type to a map of
-     * its methods' kinds, and {@code $fence TYPE VERSION METHOD}.
+     * The methods are the reads {@code types}, {@code waits TYPE METHOD} and {@code jar TYPE}, {@code deploy VERSION JAR
+     * METHODS [REPLACED]}, where METHODS maps each type to a map of its methods' kinds,
+     * and {@code $fence TYPE VERSION METHOD}.
      */
     @Override
     public boolean operate(CallView call, ByteReader in, Map<String, Object> result) {
@@ -145,6 +146,7 @@ public class UserCalls implements CallHook {
         if (call.isRead()) {
             switch (method) {
                 case "types" -> result.put("types", deployments.describe());
+                case "waits" -> result.put("waits", deployments.waits(next(in, String.class), next(in, String.class)));
                 case "jar" -> result.put("jar", deployments.jarOf(next(in, String.class)));
                 default -> {
                     return false;

@@ -75,6 +75,38 @@ class SecurityIT {
     }
 
     @Test
+    void withAnyTokenOnlyADeployedWaitLacksTheDefaultTimeout() throws Exception {
+        operator.run("deploy", UserJars.ledger(scratch, "timed", "return total += amount;"))
+                .succeeds();
+        worker.run("namespace create timed").succeeds();
+        Shell run = worker.with(
+                "MUSTER_TOKEN", worker.run("namespace run-token timed").succeeds());
+        try (Shell.Started waiter = run.start("call timed tally awaitTotal 100")) {
+            run.run("call timed tally add 1").succeeds();
+            signalDeployedCode("-STOP");
+            try (Shell.Started second = run.start("call timed tally add 1")) {
+                worker.run("call timed tally add 1").fails(3, "deadline");
+                second.finish().fails(3, "deadline");
+            } finally {
+                signalDeployedCode("-CONT");
+            }
+            run.run("call timed tally add 100").succeeds();
+            waiter.finish().succeeds();
+        }
+    }
+
+    private static void signalDeployedCode(String signal) throws Exception {
+        for (NodeProcess node : cluster.nodes()) {
+            for (ProcessHandle code :
+                    node.process().stream().flatMap(ProcessHandle::children).toList()) {
+                new ProcessBuilder("kill", signal, Long.toString(code.pid()))
+                        .start()
+                        .waitFor();
+            }
+        }
+    }
+
+    @Test
     void aWorkerCallsLooksAndTrains() throws Exception {
         assertThat(worker.run("call counter trees add 2").succeeds()).isEqualTo("2");
         assertThat(stranger.run("call counter trees get --credentials", credentials.worker())
