@@ -199,7 +199,7 @@ public final class OpenSnapshot implements GroupState.Snapshot, CopyOnWrite.Open
         } else {
             result.writtenIn = number;
             result.position = results++;
-            to.varint(0).blob(result.bytes);
+            to.varint(0).blob(result.bytes());
         }
     }
 

@@ -131,7 +131,7 @@ public final class CallRecord {
     public void answer(Envelope copy, ResultPool pool, Replies replies) {
         switch (form) {
             case LONG -> replies.send(copy.origin(), copy.tag(), value);
-            case SHARED -> copy.answer(pool.get(value).bytes, replies);
+            case SHARED -> copy.answer(pool.get(value).bytes(), replies);
             default -> copy.answer(unpack(), replies);
         }
     }

@@ -162,8 +162,7 @@ public final class Clients {
                 if (record.slot >= firstSlot && record.form == CallRecord.SHARED) {
                     SharedResult shared = results.get(record.value);
                     results.release(shared);
-                    record.value = upper.results.hold(
-                            movedResults.computeIfAbsent(shared, old -> new SharedResult(old.bytes, old.hash)));
+                    record.value = upper.results.hold(movedResults.computeIfAbsent(shared, SharedResult::unheldCopy));
                 }
                 (record.slot >= firstSlot ? copy : client).addRecord(record);
             }

@@ -1,6 +1,5 @@
 package io.muster.state.records;
 
-import io.muster.objects.values.Footprint;
 import io.muster.state.core.Hashes;
 import io.muster.state.table.SharedResult;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -72,7 +71,7 @@ public final class ResultPool {
         }
         long hash = Hashes.of(result, 0, result.length);
         for (SharedResult held = byHash.get(hash); held != null; held = held.sameHash) {
-            if (Arrays.equals(held.bytes, result)) {
+            if (Arrays.equals(held.bytes(), result)) {
                 prefer(held, result);
                 return held;
             }
@@ -103,7 +102,7 @@ public final class ResultPool {
     }
 
     private @Nullable SharedResult recognise(byte[] result) {
-        if (last != null && last.bytes == result) {
+        if (last != null && last.array() == result) {
             return last;
         }
         if (result.length < RECOGNISED_FROM_BYTES) {
@@ -120,22 +119,35 @@ public final class ResultPool {
 
     /** The newer array is the one that its object holds and will give again, so the older can be collected. */
     private void prefer(SharedResult held, byte[] equal) {
+        byte[] older = held.array();
+        if (older == null) {
+            recogniseWeakly(equal, held);
+            return;
+        }
         if (equal.length >= RECOGNISED_FROM_BYTES) {
-            if (equalArrays == null) {
-                equalArrays = new WeakHashMap<>();
-            }
-            equalArrays.put(held.bytes, new WeakReference<>(held));
-            byArray.remove(held.bytes);
+            recogniseWeakly(older, held);
+            byArray.remove(older);
             byArray.put(equal, held);
         }
-        held.bytes = equal;
+        held.replaceBy(equal);
+    }
+
+    private void recogniseWeakly(byte[] equal, SharedResult held) {
+        if (equalArrays == null) {
+            equalArrays = new WeakHashMap<>();
+        }
+        equalArrays.put(equal, new WeakReference<>(held));
     }
 
     private void add(SharedResult shared) {
+        byte[] whole = shared.array();
+        shared.compact();
         bytes += footprint(shared);
         shared.sameHash = byHash.put(shared.hash, shared);
-        if (shared.bytes.length >= RECOGNISED_FROM_BYTES) {
-            byArray.put(shared.bytes, shared);
+        if (whole != null && shared.array() == null) {
+            recogniseWeakly(whole, shared);
+        } else if (whole != null && whole.length >= RECOGNISED_FROM_BYTES) {
+            byArray.put(whole, shared);
         }
         if (freeHandles.isEmpty()) {
             shared.handle = byHandle.size();
@@ -154,8 +166,9 @@ public final class ResultPool {
             next = other.sameHash;
             other.sameHash = other == shared ? null : byHash.put(other.hash, other);
         }
-        if (shared.bytes.length >= RECOGNISED_FROM_BYTES) {
-            byArray.remove(shared.bytes);
+        byte[] whole = shared.array();
+        if (whole != null && whole.length >= RECOGNISED_FROM_BYTES) {
+            byArray.remove(whole);
         }
         byHandle.set(shared.handle, null);
         freeHandles.push(shared.handle);
@@ -165,6 +178,6 @@ public final class ResultPool {
     }
 
     public static long footprint(SharedResult shared) {
-        return OVERHEAD_BYTES + Footprint.ofArray(shared.bytes.length);
+        return OVERHEAD_BYTES + shared.heapBytes();
     }
 }

@@ -148,6 +148,7 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
     @Override
     public void result(ByteReader bytes) {
         SharedResult result = space().clients.results.intern(bytes.raw(bytes.remaining()));
+        result.compact();
         endedBytes += result.holders == 0 ? ResultPool.footprint(result) : 0;
         results.add(result);
     }

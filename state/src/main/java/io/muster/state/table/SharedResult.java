@@ -1,13 +1,17 @@
 package io.muster.state.table;
 
+import io.muster.objects.values.ChunkedResult;
+import io.muster.objects.vectors.StoredValues;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of a result that one or more records hold. */
 public final class SharedResult {
+    private static final int MOST_WASTED_ONE_IN = 8;
+
     public final long hash;
 
-    /** Its pool may put an equal array in its place. */
-    public byte[] bytes;
+    /** An array, or a {@link ChunkedResult} where that saves much, so that what is taken from an object does not grow. */
+    private Object stored;
 
     public int holders;
 
@@ -23,7 +27,40 @@ public final class SharedResult {
     public int position;
 
     public SharedResult(byte[] bytes, long hash) {
-        this.bytes = bytes;
+        this(hash, bytes);
+    }
+
+    private SharedResult(long hash, Object stored) {
         this.hash = hash;
+        this.stored = stored;
+    }
+
+    public SharedResult unheldCopy() {
+        return new SharedResult(hash, stored);
+    }
+
+    public byte[] bytes() {
+        return StoredValues.result(stored);
+    }
+
+    /** Null if it is kept in chunks. */
+    public byte @Nullable [] array() {
+        return stored instanceof byte[] whole ? whole : null;
+    }
+
+    /** For one that is kept whole. */
+    public void replaceBy(byte[] equal) {
+        stored = equal;
+    }
+
+    /** Chooses its form, once it is known to be kept. */
+    public void compact() {
+        if (stored instanceof byte[] whole && heapBytes() - whole.length > whole.length / MOST_WASTED_ONE_IN) {
+            stored = StoredValues.of(whole);
+        }
+    }
+
+    public long heapBytes() {
+        return StoredValues.heapBytes(stored);
     }
 }

@@ -121,7 +121,7 @@ class RoomTest {
     @Test
     void aSnapshotOfAnIdleGroupKeepsNothingHoweverLargeItsItems() {
         group.send(generated(1, 1).call("map", "sums", "merge", "k", ones(MIB)));
-        for (int i = 1; i <= 8; i++) {
+        for (int i = 1; i <= 12; i++) {
             group.send(generated(2, i).call("allreduce", "rounds", "contribute", 2, 0, i - 1, ONE_MIB));
             group.send(generated(3, i).call("value", "v", "set", new byte[MIB + i]));
             group.send(named("reader", i).call("value", "v", "get"));
@@ -291,7 +291,6 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail("each result takes a whole region, and an unnamed client's freeing call is never refused")
     void takersThatVanishLeaveAFullNodeWithinWhatItCanBear() {
         int items = 40;
         for (int i = 0; i < items; i++) {
@@ -305,6 +304,9 @@ class RoomTest {
             group.send(generated(2 + taker, 1).call("queue", "q", "take"));
         }
         assertThat(group.state.view().bytes()).isLessThan(limit * 14 / 10);
+        assertThat(group.restored().state.view().bytes()).isLessThan(limit * 14 / 10);
+        assertThat(group.restored().call(generated(9, 1).call("queue", "q", "take")))
+                .isEqualTo(7 + "x".repeat(MIB / 2));
     }
 
     @Test

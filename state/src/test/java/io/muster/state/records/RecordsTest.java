@@ -28,7 +28,7 @@ class RecordsTest {
                 record.setResult(resultOf(sequence), results);
                 records.addRecord(record);
             } else {
-                assertThat(results.get(record.value).bytes).isEqualTo(resultOf(sequence));
+                assertThat(results.get(record.value).bytes()).isEqualTo(resultOf(sequence));
             }
             if (random.nextInt(1 + kept / 4) == 0) {
                 records.raiseFloor(next - random.nextInt(kept / 2, kept + 1));
