@@ -19,6 +19,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -185,7 +186,11 @@ public final class LiveSemaphore implements LiveObject {
             scheduleExpiry(call);
             call.complete(number);
         } else {
-            enqueue(new Request(call.park(), wanted, ttlMillis, lease, holder));
+            Request request = new Request(call.park(), wanted, ttlMillis, lease, holder);
+            enqueue(request);
+            if (request.isOfRerun() && reruns.size() > 1) {
+                serve(call);
+            }
         }
     }
 
@@ -204,7 +209,29 @@ public final class LiveSemaphore implements LiveObject {
                 ofLaterLeases += other.permits;
             }
         }
-        return (isHeld || ofLaterLeases > 0) && held - ofLaterLeases <= permits - (isHeld ? 0 : wanted);
+        long lacking = held - ofLaterLeases - (permits - (isHeld ? 0 : wanted));
+        return (isHeld || ofLaterLeases > 0) && (lacking <= 0 || lacking <= lentByWaitingReruns(holder));
+    }
+
+    /** The permits of other workers' leases that their reruns have yet to come to. Two reruns would each wait for the other's. */
+    private long lentByWaitingReruns(Holder borrower) {
+        Map<Long, Request> waiting = new HashMap<>();
+        for (long waiter : reruns) {
+            Request rerun = Objects.requireNonNull(requests.get(waiter));
+            waiting.put(Objects.requireNonNull(rerun.holder).name(), rerun);
+        }
+        waiting.remove(borrower.name());
+        long lent = 0;
+        for (Lease lease : leases.values()) {
+            Request rerun = lease.holder == null ? null : waiting.get(lease.holder.name());
+            if (lease.holder != null
+                    && rerun != null
+                    && lease.number >= rerun.lease
+                    && lease.holder.isOtherRunOf(Objects.requireNonNull(rerun.holder))) {
+                lent += lease.permits;
+            }
+        }
+        return lent;
     }
 
     private void enqueue(Request request) {

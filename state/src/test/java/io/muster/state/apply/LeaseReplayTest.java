@@ -52,6 +52,42 @@ class LeaseReplayTest {
         assertThat(group.answer(second)).isEqualTo(2L);
     }
 
+    /** As two workers that each write under a lock of two permits, and are killed while they read under it. */
+    @Test
+    void twoRerunsThatEachNeedTheOthersLaterLeaseTakeTurns() {
+        call("init", 2);
+        call("release", acquire("ada", 2, 1), "ada");
+        call("release", acquire("bob", 2, 1), "bob");
+        acquire("ada", 1, 1);
+        acquire("bob", 1, 1);
+
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
+        assertThat(group.answer(ada)).as("Bob may still be reading").isEqualTo(WAITING);
+        assertThat(call("reacquire", "bob", RERUN, 2, 2)).isEqualTo(2L);
+        assertThat(group.answer(ada)).isEqualTo(WAITING);
+        call("release", 2, "bob");
+        assertThat(call("reacquire", "bob", RERUNS_SECOND, 4, 1)).isEqualTo(4L);
+        assertThat(group.answer(ada)).isEqualTo(WAITING);
+        call("release", 4, "bob");
+        assertThat(group.answer(ada)).isEqualTo(1L);
+    }
+
+    @Test
+    void aRerunThatMustWaitForAThirdPartyLetsAnotherRerunPass() {
+        call("init", 3);
+        call("release", acquire("ada", 2, 1), "ada");
+        call("release", acquire("bob", 3, 1), "bob");
+        acquire("ada", 1, 1);
+        acquire("bob", 1, 1);
+        Object others = call("acquire", 1);
+
+        long ada = group.send(unnamed("reacquire", "ada", RERUN, 1, 2));
+        long bob = group.send(unnamed("reacquire", "bob", RERUN, 2, 3));
+        assertThat(group.answer(ada)).isEqualTo(1L);
+        call("release", others);
+        assertThat(group.answer(bob)).isEqualTo(WAITING);
+    }
+
     @Test
     void aLeaseThatThisRunUsesKeepsItsOtherAcquiresOut() {
         call("init", 1);
@@ -88,9 +124,13 @@ class LeaseReplayTest {
     }
 
     private Object acquire(long floor) {
+        return acquire("ada", 1, floor);
+    }
+
+    private Object acquire(String worker, long permits, long floor) {
         Position position = new Position(floor, floor + acquires, ++acquires, 0, 0);
-        return group.call(
-                WithdrawalsTest.attempt(Caller.at("ada", position).call("semaphore", "gpu", "acquire", 1), FIRST_RUN));
+        return group.call(WithdrawalsTest.attempt(
+                Caller.at(worker, position).call("semaphore", "gpu", "acquire", permits), FIRST_RUN));
     }
 
     private Object call(String method, Object... arguments) {

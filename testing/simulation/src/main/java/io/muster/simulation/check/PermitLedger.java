@@ -141,11 +141,10 @@ public final class PermitLedger {
         // A rerun uses the permits that an earlier run of its worker holds.
         Map<String, Long> byWorker = new HashMap<>();
         holders.stream()
+                .filter(holder -> holders.stream().noneMatch(borrower -> wasLent(holder, borrower)))
                 .collect(groupingBy(holder -> holder.client, mapping(holder -> holder.claim, toSet())))
                 .forEach((run, claims) -> byWorker.merge(
-                        run.startsWith(NAMED) ? run.replaceFirst(" run [0-9]+$", "") : run,
-                        claims.stream().mapToLong(Claim::permits).sum(),
-                        Math::max));
+                        workerOf(run), claims.stream().mapToLong(Claim::permits).sum(), Math::max));
         // But a new request must fit beside every lease of every run.
         long asked = calls(grant.claim, Kind.ACQUIRE).findFirst().orElseThrow().sent;
         long heldBefore = holders.stream()
@@ -158,6 +157,31 @@ public final class PermitLedger {
                 || heldBefore + grant.claim.permits > permits) {
             found.add("more than " + permits + " permits were held at once: " + holders);
         }
+    }
+
+    /** Whether another worker's rerun got in while the holder's own rerun was waiting, and so was using nothing. */
+    private boolean wasLent(Entry holder, Entry borrower) {
+        List<Entry> asked = calls(borrower.claim, Kind.ACQUIRE).toList();
+        if (asked.getFirst().client.equals(borrower.client)
+                || workerOf(holder.client).equals(workerOf(borrower.client))) {
+            return false;
+        }
+        long from = asked.stream()
+                .filter(call -> call.client.equals(borrower.client))
+                .findFirst()
+                .orElseThrow()
+                .sent;
+        return entries.stream()
+                .anyMatch(wait -> wait.kind == Kind.ACQUIRE
+                        && !wait.client.equals(holder.client)
+                        && wait.sent > holder.answered
+                        && wait.sent < borrower.answered
+                        && (wait.isUnknown() || wait.answered > from)
+                        && workerOf(wait.client).equals(workerOf(holder.client)));
+    }
+
+    private static String workerOf(String run) {
+        return run.startsWith(NAMED) ? run.replaceFirst(" run [0-9]+$", "") : run;
     }
 
     private void checkHeld(Entry entry, List<String> found) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A few clients compete for one new semaphore, and an auditor then compares what is held with what they were told. A
- * contest is short, so that in most of them no outcome stays unknown and a single stray permit shows.
+ * contest is short, so that in most of them no outcome stays unknown and a single stray permit shows. In a contest that is
+ * played out, every user is named, and its last run has no deadline and must finish.
  */
 public final class PermitContest {
     private static final String TYPE = "semaphore";
@@ -35,6 +36,7 @@ public final class PermitContest {
     private final String name;
     private final Dice dice;
     private final int permits;
+    private final boolean playedOut;
     private final PermitLedger ledger;
     private final Map<Claim, Long> leases = new LinkedHashMap<>();
     private final List<String> refusals = new ArrayList<>();
@@ -72,11 +74,12 @@ public final class PermitContest {
         this.name = name;
         this.dice = dice;
         permits = dice.between(1, 3);
+        playedOut = dice.chance(0.25);
         ledger = new PermitLedger(permits, () -> ticks++);
         insist(() -> auditor.muster().semaphore(name).initAsync(permits), _ -> {
             users = dice.between(2, 4);
             for (int user = 0; user < users; user++) {
-                new Run(name + "/" + user, dice.nextBoolean()).start();
+                new Run(name + "/" + user, playedOut || dice.nextBoolean()).start();
             }
         });
     }
@@ -94,6 +97,11 @@ public final class PermitContest {
             found.addAll(ledger.violations(free.number()));
             violations.accept(found.isEmpty() ? found : List.of(name + ": " + found + " in " + ledger));
         });
+    }
+
+    @Override
+    public String toString() {
+        return name + " of " + permits + " permits: " + ledger;
     }
 
     private void insist(Supplier<CompletableFuture<?>> call, Consumer<ModelResult> next) {
@@ -161,7 +169,8 @@ public final class PermitContest {
         void start() {
             if (named) {
                 client.follow(
-                        client.muster().resumeAsync(), result -> later(result.isOk() ? () -> acquire(0) : this::end));
+                        (mustFinish() ? view() : client.muster()).resumeAsync(),
+                        result -> later(result.isOk() ? () -> acquire(0) : mustFinish() ? this::start : this::end));
             } else {
                 later(() -> acquire(0));
             }
@@ -177,6 +186,9 @@ public final class PermitContest {
 
         private void acquire(int index) {
             if (index == rounds.size()) {
+                if (mustFinish()) {
+                    host.count("rerun finished with no deadline");
+                }
                 end();
                 return;
             }
@@ -216,8 +228,15 @@ public final class PermitContest {
             }
         }
 
-        /** Every call has a deadline, since a user that died may have kept the permits. */
+        private boolean mustFinish() {
+            return playedOut && number == MOST_RUNS;
+        }
+
+        /** Other runs need a deadline, since a user that died for good may have kept the permits. */
         private Muster view() {
+            if (mustFinish()) {
+                return client.muster().withDeadline(LASTING);
+            }
             return client.muster().withDeadline(Duration.ofMillis(dice.chance(0.3) ? dice.spread(1, 300) : 3000));
         }
 
@@ -235,10 +254,13 @@ public final class PermitContest {
                 if (status == Status.OK || status == Status.WAIT_LIMIT) {
                     next.accept(result);
                 } else {
-                    later(status.outcome() == Status.Outcome.UNKNOWN && dice.chance(0.6) ? again : this::end);
+                    later(
+                            mustFinish() || (status.outcome() == Status.Outcome.UNKNOWN && dice.chance(0.6))
+                                    ? again
+                                    : this::end);
                 }
             });
-            if (dice.chance(0.1)) {
+            if (!mustFinish() && dice.chance(0.1)) {
                 host.after(dice.spread(1, 200) - 1, this::end);
             }
         }
@@ -262,7 +284,7 @@ public final class PermitContest {
         }
 
         private void gone() {
-            if (named && number < MOST_RUNS && dice.chance(0.6)) {
+            if (named && number < MOST_RUNS && (playedOut || dice.chance(0.6))) {
                 new Run(user, true, rounds, number + 1).start();
             } else if (--users == 0) {
                 releaseAll(List.copyOf(leases.keySet()));

@@ -86,6 +86,11 @@ public final class PermitContests implements Workload, PermitContest.Host {
         cluster.world().count("permits", event);
     }
 
+    @Override
+    public String toString() {
+        return contests.stream().filter(contest -> !contest.isOver()).toList().toString();
+    }
+
     private record User(World world, SimulatedClient client) implements PermitContest.Client {
         @Override
         public Muster muster() {

@@ -12,6 +12,7 @@ import io.muster.protocol.Status;
 import io.muster.simulation.check.PermitLedger.Claim;
 import io.muster.simulation.check.PermitLedger.Kind;
 import io.muster.simulation.model.ModelResult;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PermitLedgerTest {
@@ -49,6 +50,27 @@ class PermitLedgerTest {
         assertThat(ofTwo.violations(2)).isEmpty();
         ofTwo.sent("bob", BOB, ACQUIRE).answered(ok(3));
         assertThat(ofTwo.violations(2)).singleElement().asString().contains("held at once");
+    }
+
+    @Test
+    void aRerunUsesAnotherWorkersPermitsOnlyWhileThatOnesRerunWaits() {
+        Claim adaWrites = new Claim("ada/0", 2, true, true);
+        Claim bobWrites = new Claim("bob/0", 2, true, true);
+        for (String bobsRerun : List.of("absent", "waits", "is in")) {
+            PermitLedger ofTwo = new PermitLedger(2, () -> ticks++);
+            ofTwo.sent("named ada run 1", adaWrites, ACQUIRE).answered(ok(1));
+            ofTwo.sent("named ada run 1", adaWrites, RELEASE).answered(ok(true));
+            ofTwo.sent("named bob run 1", bobWrites, ACQUIRE).answered(ok(2));
+            ofTwo.sent("named bob run 1", bobWrites, RELEASE).answered(ok(true));
+            ofTwo.sent("named bob run 1", new Claim("bob/1", 1, true, true), ACQUIRE)
+                    .answered(ok(3));
+            if (!bobsRerun.equals("absent")) {
+                ofTwo.sent("named bob run 2", bobWrites, ACQUIRE)
+                        .answered(bobsRerun.equals("waits") ? NO_ANSWER : ok(2));
+            }
+            ofTwo.sent("named ada run 2", adaWrites, ACQUIRE).answered(ok(1));
+            assertThat(ofTwo.violations(2).isEmpty()).as(bobsRerun).isEqualTo(bobsRerun.equals("waits"));
+        }
     }
 
     @Test
