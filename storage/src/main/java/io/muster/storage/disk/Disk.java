@@ -50,7 +50,7 @@ public interface Disk {
     /** Replaces the mark, which outlives the process but not the machine, and is never copied with the folder. */
     void writeMark(byte[] mark) throws IOException;
 
-    /** Bytes in the folder, zeros at first, whose every change outlives the process. They are never synced, and may be lost. */
+    /** Bytes in the folder, zeros at first, whose every change outlives the process. A reboot clears them, and they may be lost. */
     default ByteBuffer startNote() {
         return ByteBuffer.allocate(START_NOTE_BYTES);
     }

@@ -214,7 +214,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public ByteBuffer startNote() {
-        return MappedFile.open(folder.resolve(FileNames.START_NOTE), START_NOTE_BYTES);
+        return StartNote.open(folder.resolve(FileNames.START_NOTE), StartNote.BOOT_ID);
     }
 
     /** Closes every file and unlocks the folder. The store's executors must have ended first. */

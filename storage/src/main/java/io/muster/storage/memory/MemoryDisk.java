@@ -57,6 +57,7 @@ public final class MemoryDisk implements Disk {
     public void losePower() {
         crashProcess();
         clearMark();
+        deleteStartNote();
         unsyncedNames.removeIf(_ -> random.nextBoolean());
         persistNames();
         files.clear();

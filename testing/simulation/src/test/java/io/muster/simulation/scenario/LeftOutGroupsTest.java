@@ -4,6 +4,7 @@ import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.status.Absence;
@@ -92,6 +93,27 @@ class LeftOutGroupsTest extends Story {
                     .isTrue();
             c.cutPower();
         }
+        c.start();
+
+        assertThat(c.running().status().absences()).isEmpty();
+        untilHealthy();
+    }
+
+    /** Seed 200000370. The error only stands for the instant at which the power fails. */
+    @Test
+    void powerCutsAtOneEntryLeaveNothingOut() {
+        logFatalEntry();
+        c.crash();
+        exhaustsHeap = true;
+        for (int cut = 0; cut < 2; cut++) {
+            assertThatThrownBy(() -> {
+                        c.start();
+                        world.runFor(5 * SECOND);
+                    })
+                    .isInstanceOf(OutOfMemoryError.class);
+            c.cutPower();
+        }
+        exhaustsHeap = false;
         c.start();
 
         assertThat(c.running().status().absences()).isEmpty();
