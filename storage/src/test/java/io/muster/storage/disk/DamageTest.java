@@ -112,6 +112,21 @@ class DamageTest {
     }
 
     @Test
+    void losingTheFileThatNamesTheNewestSegmentLosesNothingButMakesTheFolderACopy() throws IOException {
+        Machine machine = withThreeEntries();
+        long createdAt = machine.store.folderCreatedAt();
+        machine.restartProcess();
+        assertThat(machine.store.folderCreatedAt()).isEqualTo(createdAt);
+        machine.disk.delete(machine.files("newest-").getFirst());
+
+        Contents contents = machine.restartProcess();
+
+        assertThat(contents.damaged()).isFalse();
+        assertThat(entries(contents, 0)).containsExactly("one", "two", "three");
+        assertThat(machine.store.folderCreatedAt()).isNotEqualTo(createdAt);
+    }
+
+    @Test
     void losingEveryLogFileIsDamageButAnEmptyFolderIsNot() throws IOException {
         Machine machine = withThreeEntries();
         machine.disk.delete(FIRST);
@@ -259,13 +274,10 @@ class DamageTest {
     private static void harmAFile(Machine machine) {
         var random = machine.random;
         MemoryDisk.Copy copy = machine.disk.copy();
-        List<String> names = machine.disk.list().stream()
-                .filter(name -> copy.files().get(name).length > 0)
-                .toList();
-        String name = names.get(random.nextInt(names.size()));
+        String name = machine.disk.list().get(random.nextInt(copy.files().size()));
         byte[] file = copy.files().get(name);
-        int at = random.nextInt(file.length);
-        switch (random.nextInt(4)) {
+        int at = random.nextInt(Math.max(1, file.length));
+        switch (file.length == 0 ? 0 : random.nextInt(4)) { // An empty file can only be lost.
             case 0 -> copy.files().remove(name);
             case 1 -> copy.files().put(name, Arrays.copyOf(file, at));
             case 2 -> Arrays.fill(file, at, Math.min(file.length, at + 64), (byte) random.nextInt(-1, 1));
