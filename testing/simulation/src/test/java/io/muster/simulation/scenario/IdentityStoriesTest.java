@@ -7,14 +7,18 @@ import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.replica.GroupReplica;
+import io.muster.protocol.ByteReader;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.cluster.SimulatedNetwork;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.fault.Recreation;
 import io.muster.storage.memory.MemoryDisk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -392,6 +396,51 @@ class IdentityStoriesTest extends Story {
         a.start();
         untilHealthy();
         assertThat(replicaOn(a).objects()).isEqualTo(1);
+    }
+
+    /** Its peers would refuse the empty replicas at once, so it is kept from them. */
+    @Test
+    void aFounderThatComesTooLateMakesNoEmptyReplicas() {
+        add(3);
+        a.crash();
+        network.drop(SimulatedNetwork.around(a));
+        a.wipeAndInit();
+        a.start();
+        within(10 * SECOND, () -> a.running() != null);
+        world.runFor(SECOND);
+
+        assertThat(a.clusterId()).isEqualTo(b.clusterId());
+        assertThat(a.running().node().replicas()).noneMatch(GroupReplica::hasState);
+    }
+
+    /** As if another process had B's address, and the primary had accepted that one. */
+    @Test
+    void entriesThatWereMeantForAnotherProcessOfTheNodeAreNotTaken() {
+        add(1);
+        world.runFor(SECOND);
+        long applied = replicaOn(b).appliedIndex();
+        List<byte[]> packets = new ArrayList<>();
+        network.drop(packet -> packet.from().equals(a) && packet.to().equals(b) && packets.add(packet.bytes()));
+        add(2);
+
+        for (byte[] packet : packets) {
+            ByteReader header = new ByteReader(packet);
+            header.varint(); // The sender's time.
+            header.i64(); // Its epoch, which the receiver's follows.
+            byte[] misdirected = packet.clone();
+            misdirected[header.position()] ^= 1;
+            deliverToB(misdirected);
+        }
+        world.runFor(SECOND / 10);
+        assertThat(replicaOn(b).appliedIndex()).isEqualTo(applied);
+
+        packets.forEach(this::deliverToB);
+        world.runFor(SECOND / 10);
+        assertThat(replicaOn(b).appliedIndex()).isGreaterThan(applied);
+    }
+
+    private void deliverToB(byte[] packet) {
+        b.running().execute(() -> b.running().node().receive(a.id(), a.address(), packet));
     }
 
     @Test
