@@ -67,6 +67,8 @@ final class Primary {
     /** Of both. */
     private long readBytes;
 
+    private long keptRoomBytes;
+    private long keptRoomTicket;
     private long nextAuditAt;
     private long lastAuditAt;
     private long nextFaultAuditAt;
@@ -252,7 +254,18 @@ final class Primary {
         return queuedBytes() - proposer.bytesPassedBy(length) > limit
                 || !held.hasRoomFor(length)
                 || (length >= BULK_BYTES && !services.memory().hasRoomForBulk())
-                || services.store().unsyncedBytes() > 4 * limit;
+                || (services.store().unsyncedBytes() > 4 * limit && !takesKeptRoom(length));
+    }
+
+    /** Bulk of any group can keep the disk behind for ever, so a few small calls get in each time that it has worked off a backlog. */
+    private boolean takesKeptRoom(int length) {
+        if (services.store().synced() >= keptRoomTicket) {
+            keptRoomTicket = services.store().written();
+            keptRoomBytes = Math.min(services.settings().queuedBytes(), BULK_BYTES);
+        }
+        boolean takes = keptRoomBytes > 0 && proposer.isSmall(length);
+        keptRoomBytes -= takes ? length : 0;
+        return takes;
     }
 
     /** The least that the group's replicas offer. */

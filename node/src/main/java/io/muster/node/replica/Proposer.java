@@ -8,6 +8,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.replication.Leader;
 import io.muster.state.core.Room;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /** Makes log entries of the writes that a primary has taken: small ones in batches, and bulk as there is room for it. */
@@ -36,6 +38,10 @@ final class Proposer {
     /** The last index of each batch that is not known to be committed. */
     private final LongArrayFIFOQueue batchEnds = new LongArrayFIFOQueue();
 
+    /** The pieces in the log that were not yet applied when this was last looked at, and their bytes. */
+    private final Queue<LoggedPiece> loggedPieces = new ArrayDeque<>(0);
+
+    private long loggedPieceBytes;
     private long lastProposalAt;
     private long lastTotalsIndex;
 
@@ -46,6 +52,8 @@ final class Proposer {
     private long loggedBulkBytes;
 
     private long totalsTurnAt;
+
+    private record LoggedPiece(long index, long bytes) {}
 
     Proposer(ReplicaServices services, GroupReplica group, Leader leader, Supplier<Room> room) {
         this.services = services;
@@ -76,9 +84,20 @@ final class Proposer {
 
     /** Those of them that a new run of this length would not wait for. */
     long bytesPassedBy(int length) {
-        return length >= Primary.BULK_BYTES || isLong(length)
-                ? 0
-                : bulk.bytes() + group.lazyState().asideBytes();
+        return isSmall(length)
+                ? bulk.bytes() + unappliedPieceBytes() + group.lazyState().asideBytes()
+                : 0;
+    }
+
+    boolean isSmall(int length) {
+        return length < Primary.BULK_BYTES && !isLong(length);
+    }
+
+    private long unappliedPieceBytes() {
+        while (!loggedPieces.isEmpty() && loggedPieces.element().index <= group.appliedIndex()) {
+            loggedPieceBytes -= loggedPieces.remove().bytes;
+        }
+        return loggedPieceBytes;
     }
 
     /** For the primary's own calls, which no pace holds back. */
@@ -197,6 +216,12 @@ final class Proposer {
             loggedBulkBytes += run.length();
             byte[] calls = entryOf(room.get(), run.bytes(), run.offset() + from, run.offset() + to);
             leader.propose(from == 0 ? calls : Commands.asLastPiece(calls));
+        }
+        if (to - from < run.length()) {
+            long index = group.replica.log().lastIndex();
+            LoggedPiece piece = new LoggedPiece(index, group.replica.log().bytesAfter(index - 1));
+            loggedPieceBytes = unappliedPieceBytes() + piece.bytes;
+            loggedPieces.add(piece);
         }
     }
 
