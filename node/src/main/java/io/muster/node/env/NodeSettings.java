@@ -5,11 +5,12 @@ import io.muster.protocol.Limits;
 import io.muster.replication.Timing;
 import io.muster.state.GroupStates;
 import io.muster.state.core.Room;
+import java.util.function.LongSupplier;
 
 /**
  * A node's timeouts and budgets.
  *
- * @param stateBytes objects and records past this make the node refuse growth
+ * @param stateLimit objects and records past so many bytes make the node refuse growth; only the simulator varies it
  * @param keptLogBytes log kept in memory for followers that are behind, or half as much on a full node; past it they get a snapshot
  * @param queuedBytes calls that one relay, or one group's primary, may have under way
  * @param deferredEntryBytes a follower gathers entries up to this, or for a tick, before it wakes the thread that applies them
@@ -20,7 +21,7 @@ import io.muster.state.core.Room;
  */
 public record NodeSettings(
         Timing timing,
-        long stateBytes,
+        LongSupplier stateLimit,
         long keptLogBytes,
         long queuedBytes,
         long deferredEntryBytes,
@@ -42,7 +43,7 @@ public record NodeSettings(
     public static NodeSettings defaults(long memoryBytes) {
         return new NodeSettings(
                 Timing.DEFAULT,
-                memoryBytes / 2 - LARGE_CALL_BYTES,
+                () -> memoryBytes / 2 - LARGE_CALL_BYTES,
                 Math.min(memoryBytes / 8, 512 << 20),
                 Math.clamp(memoryBytes / 64, 8 << 20, 64 << 20),
                 16 << 10,
@@ -54,16 +55,17 @@ public record NodeSettings(
                 HousekeepingSettings.defaults());
     }
 
-    /**
-     * An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. The
-     * pieces under way must leave room in the queue for small calls, so a queue too short for eight cuts no ordinary call.
-     */
+    public long stateBytes() {
+        return stateLimit.getAsLong();
+    }
+
+    /** An entry of this size is applied off the node thread, and calls of over twice this are logged in such pieces. */
     public int pieceBytes() {
-        return queuedBytes < 8 << 10 ? 1 << 20 : (int) Math.min(queuedBytes / 8, 1 << 20);
+        return Math.clamp(queuedBytes / 8, 1 << 10, 1 << 20);
     }
 
     public long halfHeapBytes() {
-        return stateBytes + LARGE_CALL_BYTES;
+        return stateBytes() + LARGE_CALL_BYTES;
     }
 
     /** The largest frame that this heap could ever take. */
@@ -74,17 +76,21 @@ public record NodeSettings(
 
     /** A call that is more than modest must also find {@link Room#PER_BYTE_OF_LONG_CALL} in what its groups are offered. */
     public long largestCallBeside(long heldBytes) {
-        long passing = (2 * stateBytes + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
-        long offered = (stateBytes - heldBytes) * 3 / 4 / Room.PER_BYTE_OF_LONG_CALL;
+        long passing = (2 * stateBytes() + LARGE_CALL_BYTES - heldBytes) / COPIES_OF_A_CALL;
+        long offered = (stateBytes() - heldBytes) * 3 / 4 / Room.PER_BYTE_OF_LONG_CALL;
         return Math.max(ALWAYS_TAKEN_BYTES, Math.min(passing, Math.max(Limits.MODEST_PAYLOAD_BYTES, offered)));
     }
 
     /** For the totals of calls that wait to be combined on their home node. A round needs one for each key. */
     public long combiningBytes() {
-        return Math.max(queuedBytes, Math.min(stateBytes / 8, 16 * queuedBytes));
+        return Math.max(queuedBytes, Math.min(stateBytes() / 8, 16 * queuedBytes));
     }
 
     public NodeSettings withStateBytes(long value) {
+        return withStateLimit(() -> value);
+    }
+
+    public NodeSettings withStateLimit(LongSupplier value) {
         return new NodeSettings(
                 timing,
                 value,
@@ -102,7 +108,7 @@ public record NodeSettings(
     public NodeSettings withTiming(Timing value) {
         return new NodeSettings(
                 value,
-                stateBytes,
+                stateLimit,
                 keptLogBytes,
                 queuedBytes,
                 deferredEntryBytes,
@@ -117,7 +123,7 @@ public record NodeSettings(
     public NodeSettings withHousekeeping(HousekeepingSettings value) {
         return new NodeSettings(
                 timing,
-                stateBytes,
+                stateLimit,
                 keptLogBytes,
                 queuedBytes,
                 deferredEntryBytes,

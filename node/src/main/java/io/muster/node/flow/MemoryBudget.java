@@ -20,13 +20,11 @@ public final class MemoryBudget {
     private static final double MOST_LIMITS = 1.4;
 
     private final NodeSettings settings;
-    private final long dataLimit;
     private long stateBytes;
     private long queuedBytes;
 
     public MemoryBudget(NodeSettings settings) {
         this.settings = settings;
-        dataLimit = settings.stateBytes();
     }
 
     /** What the node could still take from its peers without danger. */
@@ -36,7 +34,7 @@ public final class MemoryBudget {
 
     /** The most that it ever takes. */
     public long mostBytes() {
-        return (long) (dataLimit * MOST_LIMITS);
+        return (long) (settings.stateBytes() * MOST_LIMITS);
     }
 
     public boolean isOverfull() {
@@ -67,7 +65,7 @@ public final class MemoryBudget {
     }
 
     private long queueLimit() {
-        return Math.max(settings.queuedBytes(), dataLimit / QUEUES_PER_LIMIT);
+        return Math.max(settings.queuedBytes(), settings.stateBytes() / QUEUES_PER_LIMIT);
     }
 
     /** Counts a snapshot that has just begun to arrive, until the next {@link #divide}. */
@@ -77,7 +75,7 @@ public final class MemoryBudget {
 
     /** Up to the end of the reserve. It is negative if the node holds more. */
     long freeBytes() {
-        return dataLimit + dataLimit / RESERVES_PER_LIMIT - stateBytes;
+        return settings.stateBytes() + settings.stateBytes() / RESERVES_PER_LIMIT - stateBytes;
     }
 
     /** The offers are in order of group. Every node grants in that order, so the first gets room on all its replicas. */
@@ -85,7 +83,7 @@ public final class MemoryBudget {
         stateBytes = totalStateBytes;
         long sharedOut = Math.max(0, freeBytes()) / SHARED_OUT_ONE_IN;
         long grantable = freeBytes() - sharedOut;
-        Room limits = new Room(0, Math.min(dataLimit - stateBytes, grantable), grantable, diskLow);
+        Room limits = new Room(0, Math.min(settings.stateBytes() - stateBytes, grantable), grantable, diskLow);
         long unclaimed = Math.max(0, grantable);
         long unheld = unclaimed;
         for (RoomOffer offer : offers) {

@@ -204,6 +204,11 @@ public final class GroupReplica {
         groups.activate(this);
     }
 
+    /** Whether a node that shares some group with this one has refused its folder. */
+    public boolean isRefusedByPartner() {
+        return groups.trust.isRefusedByPartner();
+    }
+
     long stateBytes() {
         return size().bytes();
     }

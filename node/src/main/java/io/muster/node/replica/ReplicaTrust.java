@@ -54,6 +54,10 @@ public final class ReplicaTrust implements LocalReplicas {
         return suspended || evidence.isRefusedByPartner();
     }
 
+    boolean isRefusedByPartner() {
+        return evidence.isRefusedByPartner();
+    }
+
     /** Whether the folder is as good as lost, though it keeps its data until a vote lets it start over. */
     boolean isRefused() {
         return evidence.isRefusedByPartner() || (evidence.isRefused() && !isAnyTrusted());

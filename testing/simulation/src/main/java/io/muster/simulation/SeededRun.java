@@ -4,8 +4,10 @@ import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
+import io.muster.placement.map.ClusterHealth;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
+import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
@@ -43,17 +45,19 @@ public final class SeededRun {
     /** Several times the most that a sound run has been seen to take. A run that does not end would fill the heap. */
     private static final long MOST_EVENTS = 20_000_000;
 
-    /** Chosen so that the seeds that had once failed by then draw no semaphores, and tell the stories that they did. */
+    /** The semaphores have dice of their own, so that a seed can be run both with them and without. */
     private static final long PERMITS_SALT = 712L << 32;
 
     private final World world;
     private final Dice dice;
     private final Dice permitsDice;
+    private final boolean hasSemaphores;
     private final Setup setup;
     private final boolean shortOfMemory;
     private final Cluster cluster;
     private final List<Workload> workloads = new ArrayList<>();
-    private boolean mayGiveLargerHeaps;
+    private long stateBytes = Setup.USUAL_STATE_BYTES;
+    private boolean mayGiveMoreRoom;
 
     /** The violation is null if the run kept every promise. */
     public record Outcome(
@@ -63,15 +67,17 @@ public final class SeededRun {
             Tally tally,
             @Nullable Throwable violation) {}
 
-    private SeededRun(World world, long seed) {
+    private SeededRun(World world, long seed, boolean otherWay) {
         this.world = world;
         this.dice = world.newDice();
         permitsDice = new Dice(seed + PERMITS_SALT);
+        hasSemaphores = permitsDice.chance(0.25) != otherWay;
         setup = Setup.draw(dice);
         Dice memoryDice = new Dice(~seed);
         shortOfMemory = memoryDice.chance(0.15);
         if (shortOfMemory) {
-            setup.stateBytes(memoryDice.spread(8 << 10, 512 << 10));
+            stateBytes = memoryDice.spread(8 << 10, 512 << 10);
+            setup.stateLimit(() -> stateBytes);
         }
         world.note("setup", setup);
         this.cluster = new Cluster(world, setup);
@@ -83,11 +89,20 @@ public final class SeededRun {
 
     /** The favoured faults strike as often as all the others together. */
     public static Outcome run(long seed, List<Fault> favoured, @Nullable Consumer<String> trace) {
+        return run(seed, favoured, false, trace);
+    }
+
+    /** With semaphores if the seed draws none, and without if it does. */
+    public static Outcome runTheOtherWay(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, List.of(), true, trace);
+    }
+
+    private static Outcome run(long seed, List<Fault> favoured, boolean otherWay, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
         world.limitEvents(MOST_EVENTS);
         Throwable violation = null;
         try {
-            new SeededRun(world, seed).play(favoured);
+            new SeededRun(world, seed, otherWay).play(favoured);
         } catch (RuntimeException | AssertionError | VirtualMachineError e) {
             violation = e;
         }
@@ -110,7 +125,7 @@ public final class SeededRun {
                     () -> nemesis.areTwoDisksHarmed()
                             || cluster.health().stuckGroups().stream()
                                     .allMatch(stuck -> onlyLacksACopy(stuck.group())));
-            mayGiveLargerHeaps = true;
+            mayGiveMoreRoom = true;
         }
         if (!world.pollUntil(() -> !nemesis.areTwoDisksHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
             await(
@@ -135,8 +150,8 @@ public final class SeededRun {
                         .noneMatch(machine -> cluster.newestMap().hasRemoved(machine.id())));
         cluster.compareReplicas();
         if (dice.chance(0.1)) {
-            if (mayGiveLargerHeaps) {
-                giveLargerHeaps();
+            if (mayGiveMoreRoom) {
+                giveMoreRoom();
             }
             new Recreation(cluster).play();
         } else if (!shortOfMemory && dice.chance(0.2)) {
@@ -161,14 +176,27 @@ public final class SeededRun {
                         || (replica.recovering() && replica.waitingFor().isEmpty()));
     }
 
-    /** The work may hold more than a tiny limit allows, and could then never finish. So only a run that stalls gets this. */
-    private void giveLargerHeaps() {
-        mayGiveLargerHeaps = false;
-        world.count("cluster", "restarted with larger heaps");
-        setup.usualStateBytes();
-        cluster.machines().stream().filter(machine -> machine.running() != null).forEach(machine -> {
-            machine.crash();
-            machine.start();
+    /** The work may hold more than a tiny limit allows, and could then never finish. No node restarts, which would clear a hang. */
+    private void giveMoreRoom() {
+        mayGiveMoreRoom = false;
+        world.count("cluster", "given more room");
+        stateBytes = Setup.USUAL_STATE_BYTES;
+    }
+
+    private long refusalsForRoom() {
+        return world.tally().of("answer FULL") + world.tally().of("answer NO_ROOM (unknown)");
+    }
+
+    /** Whether some node holds more than its limit, or would once it had caught up with its groups. */
+    private boolean isAnyNodeFull() {
+        ClusterHealth health = cluster.health();
+        return cluster.members().stream().anyMatch(machine -> {
+            RunningNode node = machine.running();
+            long due = cluster.newestMap().groups().stream()
+                    .filter(group -> group.nodes().contains(machine.id()))
+                    .mapToLong(group -> health.bytesOf(group.id()))
+                    .sum();
+            return node != null && (node.status().full() || due > stateBytes);
         });
     }
 
@@ -207,7 +235,7 @@ public final class SeededRun {
         if (dice.chance(0.3)) {
             workloads.add(new Crowds(cluster));
         }
-        if (permitsDice.chance(0.25)) {
+        if (hasSemaphores) {
             workloads.add(new PermitContests(cluster, permitsDice));
         }
     }
@@ -221,14 +249,21 @@ public final class SeededRun {
     }
 
     private void await(String what, BooleanSupplier goal) {
-        if (mayGiveLargerHeaps && !world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
-            giveLargerHeaps();
+        long end = world.now() + PROGRESS_LIMIT + (mayGiveMoreRoom ? STALL : 0);
+        while (mayGiveMoreRoom && world.now() < end) {
+            long refusals = refusalsForRoom();
+            if (world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
+                return;
+            } else if (refusalsForRoom() > refusals || isAnyNodeFull()) {
+                giveMoreRoom();
+            }
         }
-        if (!world.pollUntil(goal, 100 * MILLISECOND, PROGRESS_LIMIT)) {
+        if (!world.pollUntil(goal, 100 * MILLISECOND, end - world.now())) {
             cluster.history().check(); // A wrong answer matters more, and may be the cause.
             for (Machine machine : cluster.members()) {
                 machine.replicas().forEach(replica -> world.note(machine, replica));
             }
+            workloads.stream().filter(work -> !work.isFinished()).forEach(work -> world.note("unfinished", work));
             cluster.health().stuckGroups().forEach(stuck -> world.note("status", stuck));
             cluster.newestMap().groups().forEach(group -> world.note("map", group));
             cluster.newestMap().members().forEach(member -> world.note("map", member));

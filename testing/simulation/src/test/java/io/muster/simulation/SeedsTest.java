@@ -63,7 +63,8 @@ class SeedsTest {
         Set<String> paths = new TreeSet<>(List.of(
                 "combined contributions parked",
                 "digests compared",
-                "restarted with larger heaps",
+                "given more room",
+                "rerun finished with no deadline",
                 "died in the middle of a write",
                 "started on a blank disk",
                 "started on a damaged log",
@@ -119,11 +120,12 @@ class SeedsTest {
     @ParameterizedTest
     @ValueSource(
             longs = {
-                68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517, 112466,
-                118845, 120470, 127577, 1004793, 1067464, 2022724, 2026571, 2041932, 80020163, 80053373
+                68, 74, 90, 120, 132, 169, 221, 294, 1408, 14069, 22056, 23510, 35098, 35710, 38060, 39517, 51391,
+                52590, 112466, 118845, 120470, 127577, 1004793, 1067464, 2022724, 2026571, 2041932, 80020163, 80053373
             })
-    void aSeedThatOnceFailedPasses(long seed) {
+    void aSeedThatOnceFailedPassesWithSemaphoresAndWithout(long seed) {
         assertThat(SeededRun.run(seed, null).violation()).isNull();
+        assertThat(SeededRun.runTheOtherWay(seed, null).violation()).isNull();
     }
 
     @Test

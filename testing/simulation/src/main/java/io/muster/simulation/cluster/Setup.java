@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,6 +34,8 @@ public final class Setup {
     private static final long DEFERRED_ENTRY_BYTES = 128;
 
     private static final long MEMORY_BYTES = 1L << 30;
+    public static final long USUAL_STATE_BYTES =
+            NodeSettings.defaults(MEMORY_BYTES).stateBytes();
 
     /** Even a few nodes use junctions: always, or from a rate that comes and goes in a run, or never. */
     private static final List<JunctionSettings> JUNCTIONS =
@@ -137,13 +140,18 @@ public final class Setup {
 
     /** It applies to each node from its next start. */
     public Setup stateBytes(long bytes) {
-        return node(usual -> usual.withStateBytes(bytes));
+        return stateLimit(() -> bytes);
+    }
+
+    /** Running nodes follow it as it changes. */
+    public Setup stateLimit(LongSupplier bytes) {
+        return node(usual -> usual.withStateLimit(bytes));
     }
 
     public Setup diskReserveBytes(long bytes) {
         node = new NodeSettings(
                 node.timing(),
-                node.stateBytes(),
+                node.stateLimit(),
                 node.keptLogBytes(),
                 node.queuedBytes(),
                 node.deferredEntryBytes(),
@@ -157,7 +165,7 @@ public final class Setup {
     }
 
     public Setup usualStateBytes() {
-        return stateBytes(NodeSettings.defaults(MEMORY_BYTES).stateBytes());
+        return stateBytes(USUAL_STATE_BYTES);
     }
 
     public Setup forgetAfterMillis(long millis) {
@@ -169,7 +177,7 @@ public final class Setup {
             long keptLogBytes, long queuedBytes, long snapshotAfterBytes, long auditMillis, long forgetAfterMillis) {
         node = new NodeSettings(
                 node.timing(),
-                node.stateBytes(),
+                node.stateLimit(),
                 keptLogBytes,
                 queuedBytes,
                 DEFERRED_ENTRY_BYTES,
@@ -229,6 +237,7 @@ public final class Setup {
         return nodes + " nodes, "
                 + (groups == 0 ? "the usual groups" : groups + " groups of " + Math.min(replicas, nodes))
                 + ", network " + networkLatency / MICROSECOND + " us, disk " + diskLatency / MICROSECOND
-                + " us, drift " + clockDrift + ", " + store + ", " + node;
+                + " us, drift " + clockDrift + ", " + store + ", "
+                + node.toString().replace(node.stateLimit().toString(), Long.toString(node.stateBytes()));
     }
 }

@@ -3,8 +3,8 @@ package io.muster.simulation.fault;
 import static io.muster.simulation.kernel.Nanos.MILLISECOND;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 
+import io.muster.node.replica.GroupReplica;
 import io.muster.placement.map.ClusterMap;
-import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
@@ -117,12 +117,15 @@ public final class OldFolders {
         copy.abandon();
         world.runFor(2 * SECOND);
         wake.run();
-        if (world.pollUntil(
-                () -> sleeper.replicas().stream().allMatch(ReplicaReport::lost), 10 * MILLISECOND, 10 * SECOND)) {
-            witness.crash();
-            absent.start();
-            requireNoOldAnswer("refused folder met a node that had been down");
-        }
+        world.runUntil(() -> isRefusedByPartner(sleeper), 10 * SECOND);
+        witness.crash();
+        absent.start();
+        requireNoOldAnswer("refused folder met a node that had been down");
+    }
+
+    private static boolean isRefusedByPartner(Machine machine) {
+        RunningNode running = machine.running();
+        return running != null && running.node().replicas().stream().anyMatch(GroupReplica::isRefusedByPartner);
     }
 
     private boolean confirmsACall() {

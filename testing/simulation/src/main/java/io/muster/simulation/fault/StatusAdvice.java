@@ -1,5 +1,6 @@
 package io.muster.simulation.fault;
 
+import io.muster.node.replica.GroupReplica;
 import io.muster.node.salvage.Salvage;
 import io.muster.node.salvage.SalvageFindings;
 import io.muster.placement.map.ClusterHealth;
@@ -8,9 +9,11 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.kernel.Violation;
+import io.muster.state.core.Slots;
 import io.muster.storage.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,24 +50,50 @@ public final class StatusAdvice {
                                                         .contains(node)));
     }
 
-    /** Stops the nodes, and requires that their folders give a copy of every range, unless {@code status} knew of none. */
+    /** Stops the nodes, and requires a copy of every slot, unless {@code status} knew of none and no unharmed node held one. */
     public void salvage() {
-        boolean mayLackACopy = cluster.health().stuckGroups().stream().anyMatch(StatusAdvice::isToRestore);
+        BitSet excused = slotsLostWithTheDisks();
         Map<String, Disk> folders = new LinkedHashMap<>();
         cluster.members().forEach(Machine::crash);
         cluster.members()
                 .forEach(machine ->
                         folders.put(machine.toString(), machine.drive().disk()));
+        BitSet missing = new BitSet();
+        missing.set(0, Slots.DIRECTORY + 1);
         try {
-            SalvageFindings findings = new Salvage(folders, cluster.statesForReading()).writeTo(_ -> {});
-            if (!mayLackACopy
-                    && findings.ranges().stream()
-                            .anyMatch(range -> range.verdict() == SalvageFindings.Verdict.NO_COPY)) {
-                throw new Violation("salvage found no copy of some range: " + findings.ranges());
+            SalvageFindings findings = new Salvage(folders, cluster.statesForReading())
+                    .writeTo(state -> missing.clear(state.start(), state.end()));
+            findings.ranges().stream()
+                    .filter(range -> range.verdict() == SalvageFindings.Verdict.NO_COPY)
+                    .forEach(range -> missing.set(range.start(), range.end()));
+            missing.andNot(excused);
+            if (!missing.isEmpty()) {
+                throw new Violation(
+                        "salvage found no copy of slot " + missing.nextSetBit(0) + ": " + findings.ranges());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private BitSet slotsLostWithTheDisks() {
+        BitSet slots = new BitSet();
+        for (StuckGroup stuck : cluster.health().stuckGroups()) {
+            if (isToRestore(stuck)) {
+                slots.set(
+                        stuck.group(),
+                        cluster.newestMap().groupOwning(stuck.group()).end());
+            }
+        }
+        for (Machine machine : cluster.members()) {
+            RunningNode running = machine.running();
+            if (running != null && !nemesis.harmedNodes().contains(machine.id())) {
+                running.node().replicas().stream()
+                        .filter(GroupReplica::hasState)
+                        .forEach(held -> slots.clear(held.id, held.report().end()));
+            }
+        }
+        return slots;
     }
 
     /** A replica that was cut off during a move still lists the voters from before it. */

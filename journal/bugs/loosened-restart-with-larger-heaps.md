@@ -1,0 +1,9 @@
+# A restart cleared any stall of a seed that was short of memory
+
+**Found by** the review of the fault tests' history.
+
+**How it showed.** In one seed of seven, 15 s without progress had every node restarted with a larger heap, whatever the cause. A hang that a restart
+clears could not fail those seeds.
+
+**Put back.** The nodes' limit is raised while they run. That happens only if a call was refused for want of room during those 15 s, or if some node holds
+more than its limit, or would once it had caught up. Any other stall fails the seed.
