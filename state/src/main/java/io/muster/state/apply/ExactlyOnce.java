@@ -124,7 +124,15 @@ final class ExactlyOnce {
             }
             return hasMoved;
         }
-        return overdueWaiter(client, envelope) == null && known.answerIfSure(client, envelope, replies);
+        return overdueWaiter(client, envelope) == null
+                && !joinsWaitForLease(client, envelope)
+                && known.answerIfSure(client, envelope, replies);
+    }
+
+    /** This state may be behind the log, in which an earlier run has been granted the lease and has released it. */
+    private boolean joinsWaitForLease(@Nullable Client client, Envelope envelope) {
+        Waiter waiter = LeaseReplay.concerns(envelope.call()) ? known.waiterOf(client, envelope) : null;
+        return waiter != null && !waiter.isAwaitedAt(envelope.origin(), envelope.tag());
     }
 
     /** A copy that has no time left ends its wait, whatever limit the first copy had. */

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
 record LeaseReplay(Replies replies, boolean renewal) implements Replies {
     private static final byte[] SEMAPHORE = "semaphore".getBytes(UTF_8);
 
+    static boolean concerns(CallView call) {
+        return (call.kind() == CallHeader.POSITIONAL || call.kind() == CallHeader.STEP)
+                && call.type().is(SEMAPHORE);
+    }
+
     /** Where the recorded result of this call should go. */
     static Replies of(CallView call, Replies replies) {
-        if ((call.kind() != CallHeader.POSITIONAL && call.kind() != CallHeader.STEP)
-                || !call.type().is(SEMAPHORE)) {
+        if (!concerns(call)) {
             return replies;
         }
         return switch (call.method().toString()) {
