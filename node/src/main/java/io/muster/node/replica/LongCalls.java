@@ -23,7 +23,12 @@ final class LongCalls {
     /** So that a method which needs no room finds more arguments than it takes. */
     private static final int KEPT_ARGUMENT_BYTES = 4 * Limits.MAX_NAME_BYTES;
 
+    /** The replicas' offers of room may not yet show a call that was taken so lately. */
+    private static final long OFFERS_LAG_MILLIS = 100;
+
     private final ReplicaServices services;
+    private long lastLargeAt;
+    private int lastLargeBytes;
     private long shortSince;
     private long lastShortAt = Long.MIN_VALUE / 2;
 
@@ -33,15 +38,20 @@ final class LongCalls {
 
     /** Returns whether the primary may take the calls. Otherwise they have been dealt with. */
     boolean admit(CallSection calls, Primary primary) {
+        long now = services.clock().now();
+        long unreported = now - lastLargeAt < OFFERS_LAG_MILLIS ? lastLargeBytes : 0;
         if (calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES
-                || primary.room().forRecords() >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
+                || primary.room().forRecords() - unreported >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
+            if (calls.length() >= Replicas.KEPT_RUN_BYTES) {
+                lastLargeAt = now;
+                lastLargeBytes = calls.length();
+            }
             return true;
         }
         Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
         if (!run.next() || run.isCombined()) {
             return true; // A total is made of modest calls, which every node takes.
         }
-        long now = services.clock().now();
         shortSince = now - lastShortAt > PATIENCE_MILLIS ? now : shortSince;
         lastShortAt = now;
         do {
