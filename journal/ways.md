@@ -73,6 +73,6 @@ and one whose reader paused for 3 s was kept. The portable transport has no such
 
 ## Left
 
-- A proxy that stalls only the bulk connection, while its kernel goes on acknowledging, looks like a paused reader.
+- A proxy that stalls only the bulk connection, while its kernel goes on acknowledging, looked like a paused reader, until [links were checked from end to end](bugs/lost-large-packets-stall-groups.md).
 - After a failover each home sends its totals again whole, and no junction adds those up, since some may have run.
 - Every node with over 1,000 calls a second reports its load straight to the directory's three nodes. That is one packet in 10 s, but a link from each.

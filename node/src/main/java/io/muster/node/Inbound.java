@@ -8,6 +8,7 @@ import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.link.ForwardingHeader;
 import io.muster.node.link.Junctions;
 import io.muster.node.link.Leadership;
+import io.muster.node.link.LinkHealth;
 import io.muster.node.link.Topic;
 import io.muster.node.link.Way;
 import io.muster.node.replica.Replicas;
@@ -27,6 +28,7 @@ record Inbound(
         NodeClock clock,
         Ticker ticker,
         Epochs epochs,
+        LinkHealth links,
         Junctions junctions,
         Replicas groups,
         Router router,
@@ -52,7 +54,7 @@ record Inbound(
 
     /** The origin is that of the packet, and so a junction's unless the way is direct. */
     private void dispatch(Origin origin, int peer, Way way, Topic topic, ByteReader in) {
-        if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING) {
+        if (topic != Topic.REPLICATION && topic != Topic.HOUSEKEEPING && !topic.checksLink()) {
             ticker.stir();
         }
         switch (topic) {
@@ -101,6 +103,7 @@ record Inbound(
             }
             case HANDSHAKE -> epochs.onHandshake(origin, in, changes -> housekeeper.adopt(peer, changes));
             case WATERMARKS -> epochs.onWatermarks(origin, in);
+            case MARK, MARK_RECEIPT, PADDING, ARRIVALS_WANTED, ARRIVALS -> links.receive(peer, topic, in);
             case VIA -> onForwarded(origin, in);
         }
     }

@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.combine.HomeCombiner;
 import io.muster.node.env.Downtime;
+import io.muster.node.env.Lane;
 import io.muster.node.env.NodeClock;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
@@ -27,6 +28,7 @@ import io.muster.node.route.Router;
 import io.muster.node.route.SharedResults;
 import io.muster.node.route.SystemCalls;
 import io.muster.node.status.CredentialStatus;
+import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
@@ -153,7 +155,7 @@ public final class Node {
         combining =
                 new JunctionCombiner(clock, peers, junctions, replyBatcher, counters, settings.combiningBytes() / 2);
         router = new Router(id, map(), clock, peers, junctions, relays, groups::onCalls, settings.timing());
-        readiness = new Readiness(id, this::map, clock, groups, condition, relays);
+        readiness = new Readiness(id, this::map, clock, groups, condition, peers.health(), relays);
         home = new RelayGateway(
                 id,
                 outside.self().address(),
@@ -184,7 +186,18 @@ public final class Node {
                 outside.random(),
                 outside.self());
         inbound = new Inbound(
-                id, clock, ticker, epochs, junctions, groups, router, relays, resultCache, combining, housekeeper);
+                id,
+                clock,
+                ticker,
+                epochs,
+                peers.health(),
+                junctions,
+                groups,
+                router,
+                relays,
+                resultCache,
+                combining,
+                housekeeper);
     }
 
     /** Makes a relay that the given thread will own. */
@@ -230,14 +243,17 @@ public final class Node {
     }
 
     /** A link to the peer broke or could not be opened, so packets may have been lost. */
-    public void linkClosed(int peer, @Nullable String address) {
+    public void linkClosed(int peer, @Nullable String address, Lane lane) {
         if (!peers.onLinkClosed(peer, address)) {
             return;
         }
         ticker.stir();
         junctions.onLinkClosed(peer);
         combining.reopen(peer);
-        groups.onLinkClosed(peer);
+        peers.health().onLinkClosed(peer, lane);
+        if (lane == Lane.CONTROL) { // A peer's death closes this one too. The others also close when they stall.
+            groups.onLinkClosed(peer);
+        }
         router.onLinkClosed(peer);
     }
 
@@ -367,6 +383,7 @@ public final class Node {
                 groups.digestMismatches(),
                 outside.store().outvotedCopies(),
                 epochs.unreachedPartners(),
+                new FaultyLinks(peers.health().faultyPeers(), peers.health().givesWay()),
                 groups.absences(),
                 Objects.requireNonNullElse(outside.states().codeOutage(), ""));
     }
@@ -394,6 +411,7 @@ public final class Node {
             writtenAtLastTick = outside.store().written();
             ticker.stir();
         }
+        peers.health().tick(now, groups.trust::partners);
         groups.tick();
         router.tick();
         offers.tick(now, groups.all());

@@ -2,6 +2,7 @@ package io.muster.node;
 
 import io.muster.node.env.NodeClock;
 import io.muster.node.flow.NodeCondition;
+import io.muster.node.link.LinkHealth;
 import io.muster.node.relay.Sessions;
 import io.muster.node.replica.GroupReplica;
 import io.muster.node.replica.Replicas;
@@ -27,6 +28,7 @@ final class Readiness {
     private final NodeClock clock;
     private final Replicas groups;
     private final NodeCondition condition;
+    private final LinkHealth links;
     private final Relays relays;
     private final CatchUp catchUp = new CatchUp();
     private volatile boolean serving;
@@ -48,12 +50,14 @@ final class Readiness {
             NodeClock clock,
             Replicas groups,
             NodeCondition condition,
+            LinkHealth links,
             Relays relays) {
         this.self = self;
         this.map = map;
         this.clock = clock;
         this.groups = groups;
         this.condition = condition;
+        this.links = links;
         this.relays = relays;
     }
 
@@ -115,7 +119,7 @@ final class Readiness {
             knowsTime = groups.all().stream().anyMatch(GroupReplica::isPrimary);
         }
         boolean unready = catchingUp || (restarted && catchUp.isUndecided(now)) || (serving && !knowsTime);
-        shedClients(stopping || unready || isDraining(), now);
+        shedClients(stopping || unready || links.givesWay() || isDraining(), now);
 
         if (!serving && !stopping && now - openedAt >= START_ALONE_MILLIS) {
             serving = true;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.node.PressureWatch.Reading;
 import io.muster.node.status.CredentialStatus;
+import io.muster.node.status.FaultyLinks;
 import io.muster.node.status.NodeStatus;
 import io.muster.node.status.PathCounters;
 import java.util.List;
@@ -64,6 +65,7 @@ class PressureWatchTest {
                 0,
                 List.of(),
                 List.of(),
+                FaultyLinks.NONE,
                 List.of(),
                 "");
         return NodeStatus.decode(status.encode()).pressure().warnings();

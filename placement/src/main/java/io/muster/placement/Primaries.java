@@ -23,7 +23,7 @@ final class Primaries {
     /** Outlasts the dials and retransmissions that other nodes began while the preferred node was cut off. */
     private static final long CALM_MILLIS = 2_000;
 
-    private static final long MAX_CALM_MILLIS = 64_000;
+    private static final long MAX_CALM_MILLIS = 32_000;
     private static final long REPORT_AGAIN_MILLIS = 500;
 
     /** For the room that the last moves have freed to be offered. */

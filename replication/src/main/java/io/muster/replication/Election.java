@@ -28,6 +28,7 @@ final class Election {
 
     private Stage stage = Stage.NONE;
     private long nextAttemptAt;
+    private long abstainsUntil;
     private int attempts;
 
     /** The write that holds this replica's latest vote. */
@@ -68,12 +69,17 @@ final class Election {
         nextAttemptAt = state.host.now() + state.timing.electionMillis();
     }
 
+    /** This replica has given way. Its log is the longest, so it would win again if it stood. */
+    void abstain() {
+        abstainsUntil = state.host.now() + 2 * state.timing.electionMillis();
+    }
+
     /** Called while there is no leader. */
     void standIfDue() {
         if (!isVoteDurable()) {
             // The vote has not even left. Counting this time would let a slow disk end every election early.
             nextAttemptAt = Math.max(nextAttemptAt, state.host.now() + state.timing.electionMillis() / 2);
-        } else if (state.host.now() >= nextAttemptAt && mayStand()) {
+        } else if (state.host.now() >= Math.max(nextAttemptAt, abstainsUntil) && mayStand()) {
             stage = Stage.PRE_VOTE;
             preVotes.clear();
             retryAfter(FIRST_RETRY_MILLIS);

@@ -106,9 +106,12 @@ final class Follower {
         return Math.min(state.durableIndex(), Math.max(matchedIndex, Math.min(state.commit(), leaderCommit)));
     }
 
-    private static Fitness fitness(ReplicaHost host) {
+    private Fitness fitness(ReplicaHost host) {
         if (!host.isFitToLead() || host.isCatchingUp() || host.isRefused()) {
             return Fitness.UNFIT;
+        }
+        if (Fitness.isHampered(state, host::isLinkProven)) {
+            return Fitness.HAMPERED;
         }
         return host.isDiskSlow() || host.isImpaired() ? Fitness.SLOW : Fitness.FIT;
     }

@@ -38,11 +38,12 @@ public final class Leader {
     private long handOverDeadline;
     private long nextHandOverAt;
     private long fitAt;
+    private long unhamperedAt;
 
     Leader(RaftState state) {
         this.state = state;
         log = state.log;
-        fitAt = state.host.now();
+        fitAt = unhamperedAt = state.host.now();
         matchProgressToMembership();
         // Entries of earlier terms commit only under one of this term (Raft, section 5.4.2).
         state.append(new Entry(state.term(), new byte[] {Entry.NEW_TERM}));
@@ -104,7 +105,8 @@ public final class Leader {
         Progress progress = progressOf(node);
         return progress != null
                 && couldLead(progress)
-                && (progress.fitness == Fitness.FIT || state.host.isDiskSlow())
+                && !state.host.isLinkFaulty(node)
+                && (progress.fitness == Fitness.FIT || (progress.fitness == Fitness.SLOW && state.host.isDiskSlow()))
                 && beginHandOver(progress);
     }
 
@@ -191,6 +193,36 @@ public final class Leader {
         long majorityHeardAt = quorum(now, progress -> progress.supportedAt);
         return now - majorityHeardAt < state.timing.electionMillis()
                 && state.committedMembership().has(state.self);
+    }
+
+    /**
+     * Whether faulty links keep this leader from its work, and the other voters could do it. No hand-over would end, since
+     * the last entries cannot reach the heir, so they must be able to elect one without this replica's vote.
+     */
+    boolean mustGiveWay() {
+        long now = state.host.now();
+        if (!Fitness.isHampered(state, this::couldVote) || !couldOthersDoBetter()) {
+            unhamperedAt = now;
+        }
+        return now - unhamperedAt >= state.timing.electionMillis(); // By then they have said if they are hampered too.
+    }
+
+    /** A voter that is silent here may still be within the heir's reach, which its fitness shows. */
+    private boolean couldOthersDoBetter() {
+        return log.membership().isQuorum(node -> node != state.self && !isSeenRecovering(node))
+                && voterProgress.stream()
+                        .anyMatch(progress ->
+                                couldVote(progress.node) && progress.fitness.compareTo(Fitness.HAMPERED) > 0);
+    }
+
+    private boolean isSeenRecovering(int node) {
+        Progress progress = progressOf(node);
+        return progress != null && !progress.trusted && isAlive(progress);
+    }
+
+    private boolean couldVote(int node) {
+        Progress progress = progressOf(node);
+        return progress != null && progress.trusted && isAlive(progress);
     }
 
     /** Followers that still hear a leader who cannot hear them would otherwise wait out a whole timeout more. */

@@ -31,7 +31,8 @@ public final class MessageCodec {
     private static final int ADMISSION = 9;
 
     /** Nodes of an earlier build read any code but 0 as fit. */
-    private static final List<Fitness> FITNESS_BY_CODE = List.of(Fitness.UNFIT, Fitness.FIT, Fitness.SLOW);
+    private static final List<Fitness> FITNESS_BY_CODE =
+            List.of(Fitness.UNFIT, Fitness.FIT, Fitness.SLOW, Fitness.HAMPERED);
 
     private static final List<Trust> STANDINGS = List.of(Trust.values());
 

@@ -144,6 +144,10 @@ public final class Replica {
         if (leader != null && !leader.tick()) {
             leader.resign();
             loseLeader(state.self);
+        } else if (leader != null && leader.mustGiveWay()) {
+            leader.resign();
+            loseLeader(state.self);
+            election.abstain();
         } else if (follower != null && follower.silentMillis() >= follower.patienceMillis()) {
             loseLeader(follower.leader);
         }

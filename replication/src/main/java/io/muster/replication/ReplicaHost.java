@@ -19,6 +19,21 @@ public interface ReplicaHost {
         return false;
     }
 
+    /** Whether heartbeats pass between here and the node, but entries may not. */
+    default boolean isLinkFaulty(int node) {
+        return false;
+    }
+
+    /** Whether entries are known to pass, which is only tried while some link is faulty. */
+    default boolean isLinkProven(int node) {
+        return true;
+    }
+
+    /** Whether so many links are faulty that callers would be better served by any other node. */
+    default boolean givesWay() {
+        return false;
+    }
+
     /** Writes the entry in place of any at this index or later. Writes become durable in order. */
     void append(long index, Entry entry);
 

@@ -3,6 +3,7 @@ package io.muster.server;
 import io.muster.ext.Extensions;
 import io.muster.ext.deployed.CodeThread;
 import io.muster.node.Node;
+import io.muster.node.env.Lane;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.identity.NodeIdentity;
@@ -155,8 +156,8 @@ public final class Server implements PeerNetwork.Receiver {
     }
 
     @Override
-    public void linkClosed(int peer, @Nullable String address) {
-        node.linkClosed(peer, address);
+    public void linkClosed(int peer, @Nullable String address, Lane lane) {
+        node.linkClosed(peer, address, lane);
     }
 
     @Override

@@ -124,6 +124,14 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
                 .join();
     }
 
+    long bulkArrivalsFrom(int peer) {
+        return network.arrivals(peer, Lane.BULK);
+    }
+
+    void resetBulk(Endpoint to) {
+        nodeThread.execute(() -> network.reset(to.id, Lane.BULK));
+    }
+
     void reset(Endpoint to) {
         nodeThread.execute(() -> network.reset(to.id));
     }
@@ -157,7 +165,7 @@ final class Endpoint implements PeerNetwork.Receiver, RelayNode, AutoCloseable {
     }
 
     @Override
-    public void linkClosed(int peer, String at) {
+    public void linkClosed(int peer, String at, Lane lane) {
         brokenLinks.add(peer);
     }
 

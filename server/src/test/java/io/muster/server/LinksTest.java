@@ -160,6 +160,41 @@ class LinksTest {
     }
 
     @Test
+    void aPartOfAPacketCountsAsAnArrival() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Socket slow = connect(ada);
+        slow.getOutputStream().write(new PeerHello("test", 1, 0, Lane.BULK, Endpoint.freeAddress()).encode());
+        assertThat(slow.getInputStream().read()).isNotNegative();
+        slow.getOutputStream().write(new ByteWriter().i32(1 << 20).toArray());
+
+        for (int part = 0; part < 3; part++) {
+            long before = ada.bulkArrivalsFrom(1);
+            slow.getOutputStream().write(new byte[100]);
+            while (ada.bulkArrivalsFrom(1) == before) {
+                Thread.sleep(1);
+            }
+        }
+
+        assertThat(ada.packets).isEmpty();
+        assertThat(ada.bulkArrivalsFrom(2)).isZero();
+    }
+
+    @Test
+    void oneLaneIsResetWithoutTheOthers() throws Exception {
+        Endpoint ada = node(0, ROOMY);
+        Endpoint bob = node(1, ROOMY);
+        ada.send(bob, (byte) 1);
+        ada.sendBulk(bob, (byte) 1);
+        bob.nextPacket();
+        bob.nextPacket();
+
+        ada.resetBulk(bob);
+
+        assertThat(bob.brokenLinks.poll(20, SECONDS)).isZero();
+        awaitConnections(1, ada, bob);
+    }
+
+    @Test
     void linksThatAreEachWithinTheirBoundShareOneTotal() throws Exception {
         long total = 2 * PooledByteBufAllocator.DEFAULT.pinnedDirectMemory() + (32 << 20);
         Endpoint ada = node(0, new Bounds(256 << 20, 60_000, 32 << 20, new DirectMemory(total)));

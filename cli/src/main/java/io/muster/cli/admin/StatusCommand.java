@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,7 +80,7 @@ public final class StatusCommand implements Callable<Integer> {
                                 wait,
                                 POLL,
                                 () -> survey.tryTake()
-                                        .filter(view -> view.health().isHealthy()))
+                                        .filter(view -> view.health().isHealthy() && !view.hasFaultyLinks()))
                         .orElseGet(survey::takeOfAnyCluster);
         Report report = report(found, survey.strangersTo(found.map()));
         survey.refusals().forEach(refusal -> System.err.println("muster: " + refusal));
@@ -91,14 +90,19 @@ public final class StatusCommand implements Callable<Integer> {
 
     private static Report report(ClusterView view, List<String> strangers) {
         ClusterHealth health = view.health();
+        List<String> problems = new ArrayList<>(strangers);
+        problems.addAll(health.problems());
+        if (view.hasFaultyLinks()) {
+            problems.add("links between nodes are faulty");
+        }
         return new Report(
-                health.isHealthy() && strangers.isEmpty(),
+                problems.isEmpty(),
                 view.map().clusterId(),
                 view.map().groups().size() - 1,
                 health.nodes().stream()
                         .map(node -> row(node, view.statuses().get(node.member().id())))
                         .toList(),
-                Stream.concat(strangers.stream(), health.problems().stream()).toList(),
+                problems,
                 NodeStatus.warningsOf(view.statuses().values()),
                 health.stuckGroups().stream()
                         .map(stuck -> new Stuck(

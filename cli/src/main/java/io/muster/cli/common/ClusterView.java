@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
         blank.forEach(node -> replicas.put(node, List.of()));
         statuses.forEach((node, status) -> replicas.put(node, status.replicas()));
         return ClusterHealth.of(map, replicas);
+    }
+
+    public boolean hasFaultyLinks() {
+        return statuses.values().stream()
+                .anyMatch(status -> !status.faultyLinks().peers().isEmpty());
     }
 
     public Location locate(String name) {
@@ -57,7 +63,11 @@ public record ClusterView(ClusterMap map, Map<Integer, NodeStatus> statuses, Set
     public @Nullable String whyUnsafeToStop(int node) {
         ClusterHealth health = health();
         Map<Integer, List<Integer>> unreached = new TreeMap<>();
-        statuses.forEach((id, status) -> unreached.put(id, status.unreachedPartners()));
+        statuses.forEach((id, status) -> unreached.put(
+                id,
+                Stream.concat(status.unreachedPartners().stream(), status.faultyLinks().peers().stream())
+                        .distinct()
+                        .toList()));
         String danger = health.whyUnsafeToStop(node);
         return danger != null ? danger : health.whyCutOffWithout(node, unreached);
     }

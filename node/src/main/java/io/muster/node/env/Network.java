@@ -46,4 +46,15 @@ public interface Network {
 
     /** Closes the links to a peer that has been silent, so that fresh ones are opened. */
     void reset(int peer);
+
+    /** The same for one lane that has stalled. */
+    default void reset(int peer, Lane lane) {}
+
+    /**
+     * A number that changes for as long as bytes from the peer are arriving on the lane, even within one packet, or are
+     * waiting for this node to have room. It tells a slow link from a stalled one.
+     */
+    default long arrivals(int peer, Lane lane) {
+        return 0;
+    }
 }

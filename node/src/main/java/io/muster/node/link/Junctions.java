@@ -160,11 +160,14 @@ public final class Junctions {
         if (in.bool()) {
             noteRequest(sender, way);
         }
-        begin(sender, way.reversed(), Lane.DATA, Topic.ECHO).varint(sentAt);
+        Way back = way.reversed();
+        begin(sender, back, Lane.DATA, Topic.ECHO)
+                .varint(sentAt)
+                .bool(peers.health().isFaulty(back.firstHopTo(sender)));
     }
 
     public void onEcho(int sender, Way way, ByteReader in) {
-        pathfinder.onEcho(sender, way.reversed(), in.varint());
+        pathfinder.onEcho(sender, way.reversed(), in.varint(), in.bool());
     }
 
     /** Passes on the message that follows in the reader. Its last junction gives combined calls to be added up instead. */
@@ -194,7 +197,13 @@ public final class Junctions {
                 in.varint();
                 in.bool();
             }
-            default -> in.varint(); // A question's group, an echo's time or a closed link's node.
+            case ECHO -> {
+                long sentAt = in.varint();
+                boolean faulty = in.bool() || peers.health().isFaulty(forwarding.hopAfter(self));
+                beginOnward(forwarding, 0).varint(sentAt).bool(faulty);
+                return;
+            }
+            default -> in.varint(); // A question's group or a closed link's node.
         }
         int length = in.position() - start;
         beginOnward(forwarding, length).raw(in.array(), start, length);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the way for this node's calls to each other node. Silence cannot tell a broken way from a slow primary, and to
  * change ways is to send everything again, which a slow primary can least afford. So silence only sends probes along other
- * ways, and calls leave theirs when another has answered and theirs still has not.
+ * ways, and calls leave theirs when another has answered and theirs still has not. A way over a faulty link answers, but
+ * loses large calls, so it is left for any sound one.
  */
 final class Pathfinder {
     private static final long FIRST_PROBE_GAP_MILLIS = 100;
@@ -59,12 +60,19 @@ final class Pathfinder {
 
         long doubtedAt;
         long nextProbeAt;
+        /** When the last probe that the way in use has answered was sent. */
+        long echoedProbeAt;
+
         int turn;
         /** A way that has answered during the silence. */
         @Nullable
         Way better;
 
         long leaveAt;
+        boolean betterIsFaulty;
+        /** The way in use, if its last echo crossed a faulty link. */
+        @Nullable
+        Way faulty;
 
         Destination(int node) {
             this.node = node;
@@ -131,22 +139,39 @@ final class Pathfinder {
     /** Replies or an echo have come back along the way. */
     void onAnswer(int node, Way way) {
         Destination from = destinations.get(node);
-        if (from != null && way.equals(from.lastTaken)) {
+        if (from == null || !way.equals(from.lastTaken)) {
+            return;
+        }
+        if (!way.equals(from.faulty)) {
             trust(from);
+        } else if (from.betterIsFaulty) {
+            from.better = null;
         }
     }
 
-    void onEcho(int node, Way way, long sentAt) {
-        onAnswer(node, way);
+    void onEcho(int node, Way way, long sentAt, boolean isFaulty) {
         Destination from = destination(node);
+        if (way.equals(from.lastTaken)) {
+            from.faulty = isFaulty ? way : null;
+            from.echoedProbeAt = sentAt;
+        }
+        onAnswer(node, way);
         if (from.silentSince == 0) {
-            if (way.equals(grid.usualWayTo(node))) {
+            if (!isFaulty && way.equals(grid.usualWayTo(node))) {
                 from.detour = null; // Both ways work, so nothing has been lost.
             }
-        } else if (from.better == null && sentAt > from.silentSince) {
+        } else if (sentAt > from.silentSince && isBestSoFar(from, sentAt, isFaulty)) {
+            from.betterIsFaulty = isFaulty;
             from.better = way;
             from.leaveAt = clock.now() + Math.max(peers.patience(LEAST_GRACE_MILLIS), 2 * (clock.now() - sentAt));
         }
+    }
+
+    /** A faulty way is better only than one that does not answer at all. */
+    private static boolean isBestSoFar(Destination from, long sentAt, boolean isFaulty) {
+        return isFaulty
+                ? from.better == null && sentAt > from.echoedProbeAt
+                : from.better == null || from.betterIsFaulty;
     }
 
     void onLinkClosed(int peer) {

@@ -41,6 +41,7 @@ public final class Peers {
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final List<Outbox> unsent = new ArrayList<>();
 
+    private final LinkHealth health;
     private @Nullable Header header;
     private @Nullable Outbox lastBegun;
     private long anyHeardAt;
@@ -72,12 +73,16 @@ public final class Peers {
         final int node;
         final Lane lane;
         final ByteWriter packet = new ByteWriter();
+        final LinkCheck check;
         boolean mayWait;
+        /** Whether it holds more than checks, which would otherwise answer each other for ever. */
+        boolean hasWork;
 
         final List<Attachment> attachments = new ArrayList<>(0);
         int attachedBytes;
 
-        Outbox(int node, Lane lane) {
+        Outbox(int node, Lane lane, LinkCheck check) {
+            this.check = check;
             this.node = node;
             this.lane = lane;
         }
@@ -100,6 +105,11 @@ public final class Peers {
         this.clock = clock;
         this.addresses = addresses;
         this.toSelf = toSelf;
+        health = new LinkHealth(self, this, network, clock);
+    }
+
+    public LinkHealth health() {
+        return health;
     }
 
     /** Call it before anything is sent. */
@@ -139,7 +149,7 @@ public final class Peers {
         Peer peer = peer(node);
         Outbox outbox = peer.outboxes.get(lane);
         if (outbox == null) {
-            outbox = new Outbox(node, lane);
+            outbox = new Outbox(node, lane, health.of(node));
             peer.outboxes.put(lane, outbox);
         }
         ByteWriter packet = outbox.packet;
@@ -148,8 +158,10 @@ public final class Peers {
             unsent.add(outbox);
             beginPacket(node, packet);
             outbox.mayWait = true;
+            outbox.hasWork = false;
         }
         outbox.mayWait &= topic.mayWait();
+        outbox.hasWork |= !topic.checksLink();
         return packet.u8(topic.code());
     }
 
@@ -261,6 +273,9 @@ public final class Peers {
         ByteWriter packet = outbox.packet;
         if (packet.isEmpty()) {
             return;
+        }
+        if (outbox.hasWork && outbox.lane != Lane.CONTROL && outbox.node != self) {
+            outbox.check.markIfDue(outbox.lane, packet, packet.size() + outbox.attachedBytes);
         }
         if (outbox.node == self) {
             toSelf.accept(packet.toArray());

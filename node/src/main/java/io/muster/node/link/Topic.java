@@ -29,7 +29,7 @@ public enum Topic {
     SHARED_REPLIES,
     /** The sender's time, and whether its calls take this way. */
     PROBE,
-    /** The probe's time. */
+    /** The probe's time, and whether the echo has crossed a faulty link. */
     ECHO,
     /** A node to which the sender passed on the receiver's calls, on a link that broke. Or itself, if its replies were on one. */
     LINK_CLOSED,
@@ -39,7 +39,17 @@ public enum Topic {
     WATERMARKS,
     /** Follows the totals that a junction has added up, and asks for a {@link #RECEIPT}. */
     END_OF_TOTALS,
-    RECEIPT;
+    RECEIPT,
+    /** Whether it is on the bulk lane, and its number. This and the rest are a {@link LinkCheck}'s. */
+    MARK,
+    /** The same two fields. */
+    MARK_RECEIPT,
+    /** Whether the receiver is to try the other direction, then bytes that mean nothing. */
+    PADDING,
+    /** The sender's time, whether it is fit, and whether it finds this link faulty. */
+    ARRIVALS_WANTED,
+    /** That time, whether the sender is fit, then for the data and the bulk lane the latest mark and a measure of arrivals. */
+    ARRIVALS;
 
     private static final List<Topic> ALL = List.of(values());
 
@@ -49,7 +59,11 @@ public enum Topic {
 
     /** Replication batches by itself and has few peers. Calls and replies go everywhere, a few at a time. */
     boolean mayWait() {
-        return this == CALLS || this == REPLIES || this == SHARED_REPLIES || this == VIA;
+        return this == CALLS || this == REPLIES || this == SHARED_REPLIES || this == VIA || this == MARK_RECEIPT;
+    }
+
+    public boolean checksLink() {
+        return compareTo(MARK) >= 0;
     }
 
     boolean passesJunctions() {

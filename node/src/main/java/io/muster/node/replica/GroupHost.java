@@ -106,6 +106,21 @@ final class GroupHost implements ReplicaHost {
     }
 
     @Override
+    public boolean isLinkFaulty(int node) {
+        return services.peers().health().isFaulty(node);
+    }
+
+    @Override
+    public boolean isLinkProven(int node) {
+        return services.peers().health().isProven(node);
+    }
+
+    @Override
+    public boolean givesWay() {
+        return services.peers().health().givesWay();
+    }
+
+    @Override
     public void append(long index, Entry entry) {
         services.store().append(id, index, entry.term(), entry.bytes());
         appendedBytes += entry.bytes().length;

@@ -36,6 +36,7 @@ public record NodeStatus(
         long digestMismatches,
         List<String> outvotedCopies,
         List<Integer> unreachedPartners,
+        FaultyLinks faultyLinks,
         List<Absence> absences,
         String codeOutage) {
 
@@ -54,7 +55,10 @@ public record NodeStatus(
                 nodes.stream().sorted(Comparator.comparingInt(NodeStatus::node)).toList();
         Stream<String> strains = inOrder.stream()
                 .flatMap(status -> Stream.of(
-                                status.describeCodeOutage(), status.credentials.warnings(), status.pressure.warnings())
+                                status.faultyLinks.warnings(),
+                                status.describeCodeOutage(),
+                                status.credentials.warnings(),
+                                status.pressure.warnings())
                         .flatMap(List::stream)
                         .map(warning -> "node " + status.node + " " + warning));
         return Stream.of(
@@ -102,6 +106,7 @@ public record NodeStatus(
         out.varint(outvotedCopies.size());
         outvotedCopies.forEach(out::text);
         Membership.writeNodes(out, unreachedPartners);
+        faultyLinks.write(out);
         out.varint(absences.size());
         absences.forEach(absence -> absence.write(out));
         return out.text(codeOutage).toArray();
@@ -128,6 +133,7 @@ public record NodeStatus(
                 in.varint(),
                 Stream.generate(in::text).limit(in.count()).toList(),
                 Membership.readNodes(in),
+                FaultyLinks.read(in),
                 Stream.generate(() -> Absence.read(in)).limit(in.count()).toList(),
                 in.text());
     }

@@ -43,6 +43,8 @@ public final class Monitor {
         String whyNotReady() {
             if (status.credentials().expired()) {
                 return "the node's certificate has expired";
+            } else if (status.faultyLinks().givesWay()) {
+                return "its links to other nodes are faulty";
             } else if (!serving
                     || !map.groups().stream().allMatch(this::holdsItsShareOf)
                     || status.replicas().stream().anyMatch(replica -> replica.recovering() || replica.lost())) {

@@ -100,6 +100,11 @@ final class BulkLinks {
         }
     }
 
+    void abort(int peer) {
+        Shard shard = routeTo(peer).shard;
+        shard.thread.execute(() -> shard.network.reset(peer, Lane.BULK));
+    }
+
     void stop() {
         shards.forEach(shard -> shard.thread.stop());
     }
@@ -140,8 +145,8 @@ final class BulkLinks {
         }
 
         @Override
-        public void linkClosed(int peer, @Nullable String address) {
-            main.thread().execute(() -> main.receiver().linkClosed(peer, address));
+        public void linkClosed(int peer, @Nullable String address, Lane lane) {
+            main.thread().execute(() -> main.receiver().linkClosed(peer, address, lane));
         }
 
         @Override

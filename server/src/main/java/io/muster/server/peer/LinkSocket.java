@@ -5,6 +5,7 @@ import io.muster.protocol.Limits;
 import io.muster.server.net.FrameCredit;
 import io.muster.server.net.FrameReader;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ final class LinkSocket extends FrameReader {
     private final PeerLink link;
     private final PeerNetwork network;
     private final FrameCredit credit;
+    private final ArrivalCount arrivals;
+    private boolean paused;
     private long receivedBytes;
     private boolean watched;
 
@@ -31,6 +34,14 @@ final class LinkSocket extends FrameReader {
         this.link = link;
         network = link.network();
         credit = new FrameCredit(network.thread());
+        arrivals = link.arrivals();
+    }
+
+    /** Unlike the bytes themselves, this comes for a part of a TLS record too. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        arrivals.onRead();
+        context.fireChannelReadComplete();
     }
 
     @Override
@@ -40,7 +51,7 @@ final class LinkSocket extends FrameReader {
         }
         if (length > UNCOUNTED_BYTES && !arrived && !credit.isHeld()) {
             if (!credit.take(network.memory().creditsFor(length), length, Fill.ALL, false, this::onGranted)) {
-                channel().config().setAutoRead(false);
+                setPaused(true);
                 return null;
             }
             watch();
@@ -67,6 +78,7 @@ final class LinkSocket extends FrameReader {
 
     @Override
     protected void onClosed() {
+        notePause(false);
         credit.release();
         link.closed(this);
     }
@@ -78,7 +90,19 @@ final class LinkSocket extends FrameReader {
         }
         watch();
         readHeldBack();
-        channel().config().setAutoRead(!credit.isInLine());
+        setPaused(credit.isInLine());
+    }
+
+    private void setPaused(boolean value) {
+        notePause(value);
+        channel().config().setAutoRead(!value);
+    }
+
+    private void notePause(boolean value) {
+        if (paused != value) {
+            paused = value;
+            arrivals.onPause(value);
+        }
     }
 
     private void watch() {

@@ -2,7 +2,9 @@ package io.muster.server.peer;
 
 import io.muster.node.env.Lane;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,7 +19,7 @@ final class Peer {
     private final @Nullable String address;
     private boolean troubled;
     private @Nullable String lastRefusal;
-    private boolean reportPending;
+    private final Set<Lane> reportsPending = EnumSet.noneOf(Lane.class);
 
     Peer(PeerNetwork network, int id, @Nullable String address) {
         this.address = address;
@@ -71,16 +73,15 @@ final class Peer {
     }
 
     /** The node is told in a task of its own, as this may be called from inside a send. */
-    void linkBroke(String cause) {
+    void linkBroke(Lane lane, String cause) {
         if (!troubled) {
             LOG.info("No link to node {} at {}: {}", id, address(), cause);
         }
         troubled = true;
-        if (!reportPending) {
-            reportPending = true;
+        if (reportsPending.add(lane)) {
             network.thread().execute(() -> {
-                reportPending = false;
-                network.receiver().linkClosed(id, address);
+                reportsPending.remove(lane);
+                network.receiver().linkClosed(id, address, lane);
             });
         }
     }

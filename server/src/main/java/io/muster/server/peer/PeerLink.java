@@ -8,6 +8,7 @@ import io.muster.node.env.Lane;
 import io.muster.server.net.SendBuffer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,10 @@ final class PeerLink {
 
     PeerNetwork network() {
         return network;
+    }
+
+    ArrivalCount arrivals() {
+        return network.memory().arrivals(peer.id(), lane);
     }
 
     /** A packet has been dropped, so the peer must not get the later ones on the same connection. */
@@ -151,7 +156,7 @@ final class PeerLink {
             if (open != null) {
                 open.channel().close();
             }
-            network.receiver().linkClosed(peer.id(), peer.address());
+            network.receiver().linkClosed(peer.id(), peer.address(), lane);
             use(socket);
         }
         used = true;
@@ -192,6 +197,14 @@ final class PeerLink {
     void reset() {
         if (open != null) {
             broke("it was silent");
+        }
+    }
+
+    /** Like {@link #reset}, but the peer hears of it at once, and the kernel delivers nothing stale later. */
+    void abort() {
+        if (open != null && open.channel().isActive()) {
+            open.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+            broke("it had stalled");
         }
     }
 
@@ -237,7 +250,7 @@ final class PeerLink {
         open = null;
         rival = null;
         outbox.discard();
-        peer.linkBroke(cause);
+        peer.linkBroke(lane, cause);
     }
 
     private void cancelDial() {

@@ -44,7 +44,7 @@ public final class PeerNetwork implements Network {
     public interface Receiver {
         void receive(int peer, String address, byte[] packet);
 
-        void linkClosed(int peer, @Nullable String address);
+        void linkClosed(int peer, @Nullable String address, Lane lane);
 
         /** A member at this address dialed in search of another node, or of any. */
         void sighted(int peer, String address);
@@ -229,6 +229,20 @@ public final class PeerNetwork implements Network {
         if (bulk != null) {
             bulk.reset(peer);
         }
+    }
+
+    @Override
+    public void reset(int peer, Lane lane) {
+        if (bulk != null && lane == Lane.BULK) {
+            bulk.abort(peer);
+        } else {
+            addressesOf(peer).forEach(each -> each.link(lane).abort());
+        }
+    }
+
+    @Override
+    public long arrivals(int peer, Lane lane) {
+        return memory.arrivals(peer, lane).count();
     }
 
     /** Call it before the node thread starts. */

@@ -1,5 +1,6 @@
 package io.muster.faults.net;
 
+import io.muster.node.env.Lane;
 import io.muster.protocol.Frames;
 import io.muster.protocol.LittleEndian;
 import io.muster.server.net.Address;
@@ -12,6 +13,7 @@ import java.net.Socket;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Listens at a node's advertised address and passes bytes to and from its real one, unless the switchboard has cut
@@ -53,22 +55,25 @@ public final class Proxy implements Closeable {
         try (caller;
                 Socket callee = new Socket()) {
             byte[] greeting = readFrame(caller);
-            String from = senderOf(Arrays.copyOfRange(greeting, Integer.BYTES, greeting.length));
-            switchboard.awaitOpen(from, front);
+            PeerHello peer = peerOf(Arrays.copyOfRange(greeting, Integer.BYTES, greeting.length));
+            String from = peer == null ? Switchboard.CLIENTS : peer.address().toString();
+            boolean bulk = peer != null && peer.lane() == Lane.BULK;
+            switchboard.awaitOpen(from, front, false);
             callee.connect(node.resolve());
             callee.getOutputStream().write(greeting);
-            threads.submit(() -> pass(callee, front, caller, from));
-            return pass(caller, from, callee, front);
+            threads.submit(() -> pass(callee, front, caller, from, bulk));
+            return pass(caller, from, callee, front, bulk);
         }
     }
 
-    private boolean pass(Socket source, String from, Socket sink, String to) throws IOException, InterruptedException {
+    private boolean pass(Socket source, String from, Socket sink, String to, boolean bulk)
+            throws IOException, InterruptedException {
         try (sink) {
             sink.setTcpNoDelay(true);
             byte[] buffer = new byte[BUFFER_BYTES];
             while (true) {
                 int length = source.getInputStream().read(buffer);
-                switchboard.awaitOpen(from, to);
+                switchboard.awaitOpen(from, to, bulk);
                 if (length < 0) {
                     return true;
                 }
@@ -87,9 +92,7 @@ public final class Proxy implements Closeable {
         return frame;
     }
 
-    private static String senderOf(byte[] greeting) {
-        return greeting[0] == Frames.PEER_HELLO
-                ? PeerHello.decode(greeting, greeting.length).address().toString()
-                : Switchboard.CLIENTS;
+    private static @Nullable PeerHello peerOf(byte[] greeting) {
+        return greeting[0] == Frames.PEER_HELLO ? PeerHello.decode(greeting, greeting.length) : null;
     }
 }

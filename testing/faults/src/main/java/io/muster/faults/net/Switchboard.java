@@ -14,18 +14,25 @@ public final class Switchboard {
     private record Way(String from, String to) {}
 
     private final Set<Way> cuts = new HashSet<>();
+    private final Set<String> stalledBulk = new HashSet<>();
 
     public synchronized void cut(String from, String to) {
         cuts.add(new Way(from, to));
     }
 
+    /** Both ways, and only on the connections for bulk data. */
+    public synchronized void stallBulkOf(String node) {
+        stalledBulk.add(node);
+    }
+
     public synchronized void heal() {
+        stalledBulk.clear();
         cuts.clear();
         notifyAll();
     }
 
-    synchronized void awaitOpen(String from, String to) throws InterruptedException {
-        while (cuts.contains(new Way(from, to))) {
+    synchronized void awaitOpen(String from, String to, boolean bulk) throws InterruptedException {
+        while (cuts.contains(new Way(from, to)) || (bulk && (stalledBulk.contains(from) || stalledBulk.contains(to)))) {
             wait();
         }
     }

@@ -174,11 +174,11 @@ public final class RunningNode {
         return more ? 0 : node.millisUntilTick() * MILLISECOND;
     }
 
-    void receive(Machine from, byte @Nullable [] packet) {
+    void receive(Machine from, Lane lane, byte @Nullable [] packet) {
         int peer = from.id();
         String address = from.address();
         if (packet == null) {
-            execute(() -> node.linkClosed(peer, address));
+            execute(() -> node.linkClosed(peer, address, lane));
         } else {
             peers.add(from);
             execute(() -> node.receive(peer, address, packet.clone()));
@@ -213,7 +213,7 @@ public final class RunningNode {
                 if (to != null) {
                     probeAt(to);
                 }
-                process.after(cluster.network().delay(), () -> execute(() -> node.linkClosed(peer, address)));
+                process.after(cluster.network().delay(), () -> execute(() -> node.linkClosed(peer, address, lane)));
                 return;
             }
             peers.add(to);
@@ -246,6 +246,25 @@ public final class RunningNode {
                     host.execute(() -> host.node.sighted(machine.id(), from));
                 }
             });
+        }
+
+        @Override
+        public void reset(int peer, Lane lane) {
+            for (Machine to : peers) {
+                if (to.id() == peer) {
+                    cluster.network().tellClosed(machine, to, lane);
+                    receive(to, lane, null);
+                }
+            }
+        }
+
+        @Override
+        public long arrivals(int peer, Lane lane) {
+            boolean arriving = lane == Lane.BULK
+                    && peers.stream()
+                            .anyMatch(from ->
+                                    from.id() == peer && cluster.network().isCarryingBulk(from, machine));
+            return arriving ? world.now() : 0;
         }
 
         @Override

@@ -121,20 +121,37 @@ public final class SimulatedNetwork {
     }
 
     public void tellClosed(Machine closer, Machine peer) {
-        deliverInOrder(new Packet(closer, peer, Lane.CONTROL, null));
+        tellClosed(closer, peer, Lane.CONTROL);
+    }
+
+    void tellClosed(Machine closer, Machine peer, Lane lane) {
+        deliverInOrder(new Packet(closer, peer, lane, null));
+    }
+
+    /** Whether a packet is part of the way across a bulk lane that is limited. */
+    boolean isCarryingBulk(Machine from, Machine to) {
+        Packet some = new Packet(from, to, Lane.BULK, new byte[0]);
+        return bulkNanosPerByte > 0
+                && lastArrivalByLane.get(laneOf(some)) > world.now()
+                && cuts.stream().noneMatch(cut -> cut.stops.test(some));
     }
 
     private void deliverLate(Packet packet) {
         world.after(dice.spread(MILLISECOND, 5 * SECOND), () -> arrive(packet));
     }
 
-    private void deliverInOrder(Packet packet) {
+    private static long laneOf(Packet packet) {
         long lane = ((long) packet.from.index() << Integer.SIZE) + (long) packet.to.index() * LANES;
-        lane += switch (packet.lane) {
-            case CONTROL -> 0;
-            case DATA -> 1;
-            case BULK -> 2;
-        };
+        return lane
+                + switch (packet.lane) {
+                    case CONTROL -> 0;
+                    case DATA -> 1;
+                    case BULK -> 2;
+                };
+    }
+
+    private void deliverInOrder(Packet packet) {
+        long lane = laneOf(packet);
         long arrival = Math.max(world.now() + delay(), lastArrivalByLane.get(lane));
         arrival += packet.lane == Lane.BULK && packet.bytes != null ? packet.bytes.length * bulkNanosPerByte : 0;
         lastArrivalByLane.put(lane, arrival);
@@ -157,7 +174,7 @@ public final class SimulatedNetwork {
         }
         RunningNode receiver = packet.to.running();
         if (receiver != null && packet.from.clusterId().equals(packet.to.clusterId())) {
-            receiver.receive(packet.from, packet.bytes);
+            receiver.receive(packet.from, packet.lane, packet.bytes);
         } else if (packet.bytes != null && packet.to.hasPower()) {
             packet.to.onDialed(packet.from);
             tellClosed(packet.to, packet.from);

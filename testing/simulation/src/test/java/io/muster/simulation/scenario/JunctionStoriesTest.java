@@ -10,6 +10,7 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +75,16 @@ class JunctionStoriesTest extends Story {
         Answer answer = client.call(ADD);
         within(SECOND, answer::isGiven);
         assertReturns(answer, 1);
+    }
+
+    @Test
+    void largeCallsGetRoundAJunctionThatPassesOnlySmallOnes() {
+        network.drop(between(junction, a).and(packet -> packet.lane() == Lane.BULK));
+
+        Answer answer = client.call(ModelRequest.of("value", TAG + "model", "set", "x".repeat(64 << 10)));
+
+        within(15 * SECOND, answer::isGiven);
+        assertThat(answer.result().isOk()).isTrue();
     }
 
     @Test

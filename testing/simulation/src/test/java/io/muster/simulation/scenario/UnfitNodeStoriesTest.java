@@ -13,7 +13,6 @@ import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.cluster.SimulatedNetwork.Cut;
 import io.muster.simulation.model.ModelRequest;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node answers its clients, but cannot do their work. */
 class UnfitNodeStoriesTest extends Story {
@@ -36,13 +35,11 @@ class UnfitNodeStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("a primary whose bulk links carry nothing keeps its groups, as its heartbeats pass")
     void aPrimaryThatCannotSendLargePacketsGivesWay() {
         assertThat(isLargeCallAnsweredWithoutBulkLinksOf(a, clientOnlyOf(b))).isTrue();
     }
 
     @Test
-    @ExpectedToFail("a node whose bulk links carry nothing keeps its clients, as it answers their pings")
     void theClientsOfSuchANodeMoveOn() {
         assertThat(isLargeCallAnsweredWithoutBulkLinksOf(c, clientOf(c))).isTrue();
     }
