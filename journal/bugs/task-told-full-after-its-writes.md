@@ -12,13 +12,19 @@ would leave `run` ending with `FULL` just after a task that counted. So a claim 
 full node allows, as its lease replaces one that has ended. The worker is then refused when it has writes that do not fit.
 
 A `finish` that is sent again can also find the room taken by its own first copy. So before a node answers `FULL`, it asks the set whether
-the task is won. A first copy that a frozen node commits after that still counts, once, though its worker was told `FULL`.
-That is open: a batch names its tasks but not its workers, so the set cannot rule out one worker's earlier copies.
-`StagedRoomStoriesTest.aFinishThatIsToldFullIsNeverCommittedByAnEarlierCopy` is expected to fail.
+the task is won. A first copy that a frozen node commits after that still counts, once. So a `finish` with the flag `RETRY` is refused with
+`NO_ROOM`, an unknown outcome, which both clients report under the name `FULL`. While a node only waits for room it answers `NOT_SENT`, which sets
+no flag, so a refusal with no fault behind it is still "did not happen".
 
-**Cost.** One more round trip before a waiting worker hears of an abort.
+**What else was considered.** The set could bar the refused call's other copies. Every batch would then have to name its members' calls, and a
+full node would have to remember each refusal for as long as a frozen node might wake.
+
+**Cost.** One more round trip before a waiting worker hears of an abort. A worker whose batch was sent again because a rival had beaten part
+of it also gets an unknown outcome, though nothing of it can count.
 
 **Tests.** `StagedRoomStoriesTest.aFinishThatIsSentAgainIsNotRefusedForTheRoomThatItsFirstCopyTook`,
+`aWorkerWhoseEarlierCopyMayYetCountIsNotToldThatItsTaskDidNot`, `aWorkerWhoseEveryCopyFoundNoRoomIsToldThatItsTaskDidNotCount`,
+Python's `test_no_room_for_a_finish_that_was_sent_before_is_an_unknown_outcome`,
 `TaskStoriesTest.aFinishIsNotToldThatItsClaimWasRefused` and `StagingTest.aFullNodeGivesAWorkerItsNextTask`.
 
 **Case.** `leads/task-told-full-after-its-writes`.

@@ -4,13 +4,17 @@ import asyncio
 import contextlib
 import pickle
 import time
+from array import array
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 from conftest import fails_with, output_of, python
 
 import muster
-from muster import DidNotHappenError, Status
+from muster import DidNotHappenError, OutcomeUnknownError, Status
+from muster._engine.request import Options
+from muster._task_history import Trail
+from muster._task_worker import Terms, Worker
 
 SHOWS_THE_FORM = r"(?s)for task in client\.tasks.*with task:"
 
@@ -202,3 +206,17 @@ def test_an_asynchronous_loop_needs_an_asynchronous_block(run, client):
 
     asyncio.run(main())
     assert progress(client) == (3, 3)
+
+
+def test_no_room_for_a_finish_that_was_sent_before_is_an_unknown_outcome():
+    worker = Worker("level", Terms(1, 3000, 1, False, 0, "w"), Options(), Trail("level", 1, {}))
+    claiming = worker.next_index()
+    next(claiming)
+    with pytest.raises(StopIteration):
+        claiming.send(array("q", [0]))
+    worker.begin_ending()
+    finishing = worker.finish([], claims=False)
+    next(finishing)
+    finishing.throw(OutcomeUnknownError(Status.NO_ROOM, "sent before"))  # It first gives the task back.
+    with pytest.raises(OutcomeUnknownError, match="FULL: sent before"):
+        finishing.send(None)

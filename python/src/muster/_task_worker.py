@@ -8,7 +8,7 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.request import Kind, Options, Request
-from ._errors import MusterError
+from ._errors import MusterError, OutcomeUnknownError, Status
 from ._task_history import Trail
 from ._typing import Any, NamedTuple
 from ._wire import frames
@@ -86,8 +86,10 @@ class Worker:
                     break
                 given = writes if len(parts) == 1 else (yield from self._stage(parts))
                 result = yield self._wait("finish", index, given, *(self._claim() if claims else ()))
-        except MusterError:
+        except MusterError as error:
             yield from self.fail(None)
+            if error.status is Status.NO_ROOM:  # A node says so in place of FULL if an earlier copy may count.
+                raise OutcomeUnknownError(Status.FULL, error.message) from None
             raise
         finally:
             self._ending = ()

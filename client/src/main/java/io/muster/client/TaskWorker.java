@@ -42,6 +42,9 @@ final class TaskWorker {
     /** A larger attempt is staged in parts of this size, or of one write. */
     private static final int PART_BYTES = 8 << 20;
 
+    private static final String MAY_COUNT =
+            "there is no room for the task's writes, but they were sent before and may count";
+
     private final Caller caller;
     private final String name;
     private final int count;
@@ -321,7 +324,16 @@ final class TaskWorker {
     /** It is a wait, as is {@code stage}, so it has no deadline for a frozen worker to wake up behind. */
     private CompletableFuture<Object> sendFinish(int task, Object writes, boolean claims) {
         Object[] attempt = {count, number, task, writes};
-        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt));
+        return send(request(Kind.WAIT, "finish", claims ? withClaim(attempt) : attempt))
+                .exceptionallyCompose(TaskWorker::finishFailed);
+    }
+
+    /** A node says {@code NO_ROOM} in place of {@code FULL} if an earlier copy may count. */
+    private static CompletableFuture<Object> finishFailed(Throwable failure) {
+        return failedFuture(
+                failure instanceof MusterException refusal && refusal.status() == Status.NO_ROOM
+                        ? new OutcomeUnknownException(Status.FULL, MAY_COUNT)
+                        : failure);
     }
 
     /** Gives the batch's id, and then every part's receipts. */

@@ -92,7 +92,8 @@ final class AttemptBatch {
     private void foundNoRoom(BatcherPort port, byte[] refusal) {
         if (batcher.mayFindRoom(members.size())) {
             members.forEach(member -> batcher.expectAgain(member, false));
-            fail(port, WorkerCall.SEND_AGAIN);
+            WorkerCall.answer(members, WorkerCall.NO_ROOM_YET);
+            end(port, List.of(), Ending.BEATEN);
             return;
         }
         var question = batcher.set.operation("is-won", members.getFirst().task);

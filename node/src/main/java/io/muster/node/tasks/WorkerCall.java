@@ -19,6 +19,12 @@ final class WorkerCall {
     static final int NO_TASK = -1;
     static final byte[] SEND_AGAIN = Status.LATER.result("the node has not kept the call's arguments");
 
+    /** Unlike {@link #SEND_AGAIN}, it leaves the worker sure that this copy will never count. */
+    static final byte[] NO_ROOM_YET = Status.NOT_SENT.result("there is no room for the task's writes yet");
+
+    private static final byte[] NO_ROOM_FOR_COPY =
+            Status.NO_ROOM.result("there is no room for the task's writes, but they were sent before and may count");
+
     final BatcherPort port;
     final long tag;
     final long worker;
@@ -71,7 +77,9 @@ final class WorkerCall {
         if (status == Status.FULL) {
             // The workers did not make the call that it names.
             String message = new String(result, 1, result.length - 1, UTF_8);
-            answer(callers, status.result(message.replaceFirst("'(grant|watch|decide)'", "tasks")));
+            byte[] refusal = status.result(message.replaceFirst("'(grant|watch|decide)'", "tasks"));
+            // No group records a finish, so nothing binds an earlier copy that a frozen node may still commit.
+            answer(callers, caller -> caller.isRetry && caller.task != NO_TASK ? NO_ROOM_FOR_COPY : refusal);
             return;
         }
         answer(

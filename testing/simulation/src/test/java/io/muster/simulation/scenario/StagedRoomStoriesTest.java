@@ -3,7 +3,9 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.DidNotHappenException;
 import io.muster.client.Muster;
+import io.muster.client.OutcomeUnknownException;
 import io.muster.client.Task;
 import io.muster.client.engine.Operations;
 import io.muster.protocol.SparseDoubles;
@@ -17,12 +19,12 @@ import io.muster.simulation.model.Vector;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On unequal heaps and nearly full nodes, a finished set equals one run of each task, and no set is aborted. */
 class StagedRoomStoriesTest extends TaskStory {
@@ -127,25 +129,43 @@ class StagedRoomStoriesTest extends TaskStory {
     }
 
     @Test
-    @ExpectedToFail("the frozen node commits the first copy, whose staged writes took the room")
-    void aFinishThatIsToldFullIsNeverCommittedByAnEarlierCopy() {
+    void aWorkerWhoseEarlierCopyMayYetCountIsNotToldThatItsTaskDidNot() {
         limit(a, 6 << 20);
-        claim(clientOnlyOf(b), 2, 0);
-        List<byte[]> writes = List.of(Operations.encode("value", SUM, "set", new byte[1_800_000]));
-        raw(clientOnlyOf(c), "finish", 2, 0, 0, writes);
+        SimulatedClient worker = clientOf(c);
+        CompletableFuture<Void> run = worker.muster().tasks(SET, 2).runAsync(task -> {
+            task.value(SUM).set(new byte[1_800_000]);
+            return CompletableFuture.completedFuture(null);
+        });
         until(a, Moment.WRITES_STAGED);
         Runnable thaw = c.pause();
+        worker.process().pause();
         valueOf(clientOnlyOf(b).muster().value(ON_A + "filler").setAsync(new byte[1_000_000]));
         world.runFor(SECOND);
-        Status second =
-                resultOf(raw(clientOnlyOf(b), "finish", 2, 0, 0, writes)).status();
+        worker.process().resume();
+        assertThat(resultOf(worker.follow(run)).isOk()).isFalse();
         thaw.run();
         world.runFor(2 * SECOND);
 
-        boolean written = valueOf(clientOnlyOf(b).muster().value(SUM).getAsync()) != null;
-        assertThat(second == Status.FULL && written)
-                .as("told FULL, yet written")
-                .isFalse();
+        assertThat(valueOf(clientOnlyOf(b).muster().value(SUM).getAsync()))
+                .as("the frozen node's copy")
+                .isNotNull();
+        assertThat(run.exceptionNow())
+                .isInstanceOfSatisfying(
+                        OutcomeUnknownException.class,
+                        told -> assertThat(told.status()).isEqualTo(Status.FULL));
+    }
+
+    @Test
+    void aWorkerWhoseEveryCopyFoundNoRoomIsToldThatItsTaskDidNotCount() {
+        limit(a, 6 << 20);
+        SimulatedClient worker = clientOf(c);
+        CompletableFuture<Void> run = worker.muster().tasks(SET, 2).runAsync(task -> {
+            task.value(SUM).set(new byte[3_000_000]);
+            return CompletableFuture.completedFuture(null);
+        });
+
+        assertThat(resultOf(worker.follow(run)).status()).isEqualTo(Status.FULL);
+        assertThat(run.exceptionNow()).isInstanceOf(DidNotHappenException.class);
     }
 
     @Test
