@@ -21,7 +21,7 @@ left-out replica is down. Its files stay, as do those of a parent that it needs,
 **What is left.** Deaths that are under 1.4 times the limit and never at the same step are not recognised. A node that can bear more than
 that, and is twice killed within 10 s of its start, leaves groups out without need.
 
-**Cost.** The log is not freed while a group is left out, and the other groups are saved every few seconds so that a restart does not replay what
+**Cost.** At first the log was [not freed](left-out-group-pins-log.md) while a group was left out. The other groups are saved every few seconds so that a restart does not replay what
 was deleted. A start writes a few words of memory for each entry.
 
 **Test.** `LeftOutGroupsTest`.

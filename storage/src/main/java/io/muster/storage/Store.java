@@ -51,6 +51,14 @@ public interface Store {
     /** Drops a group's entries and snapshot, in order with the other writes. Its record stays. */
     void erase(int group);
 
+    /**
+     * Moves a group's entries to a file of their own, in the background, so that they no longer pin the log. Repeat it for
+     * as long as they do. The group's entries and snapshot must not be written again in this run.
+     *
+     * @param mostBytes nothing is moved if the file would be larger
+     */
+    default void shelve(int group, long mostBytes) {}
+
     /** Rises with every write. What has been written so far is durable once {@link #synced()} reaches this. */
     long written();
 
@@ -130,7 +138,7 @@ public interface Store {
 
         /**
          * Reads every group's entries after its snapshot from the disk, one at a time and in the order in which they were
-         * written. A group's indexes are consecutive. It must come before the first {@link Store#flush}.
+         * written, but shelved groups' first, in rising order. A group's indexes are consecutive. It must come before the first {@link Store#flush}.
          */
         void readEntries(Consumer<LoggedEntry> entries);
     }

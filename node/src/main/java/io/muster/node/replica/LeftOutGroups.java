@@ -3,6 +3,7 @@ package io.muster.node.replica;
 import io.muster.node.identity.GroupRecord;
 import io.muster.node.status.Absence;
 import io.muster.replication.HardState;
+import io.muster.storage.Store;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -101,13 +102,7 @@ final class LeftOutGroups {
             if (largest == null || largest.countedAtStartBytes < readBytes) {
                 return false;
             }
-            for (GroupReplica parent : groups.before(largest.id)) {
-                parent.hasLeftOutChild |=
-                        parent.dependants.contains(largest) && largest.host.base() == GroupRecord.Base.SPLIT;
-            }
-            groups.retire(largest);
-            largest.letGoOfState();
-            add(largest.id, largest.host.record(), Absence.Cause.TOO_MUCH_DATA);
+            leaveOut(largest, Absence.Cause.TOO_MUCH_DATA);
         }
         return true;
     }
@@ -137,12 +132,48 @@ final class LeftOutGroups {
             notedOverfull = false;
             starts.noteOverfull(false);
         }
-        // The log cannot be freed, so nothing else asks for saves, and the next start would replay all that was
-        // deleted.
-        if (!leftOut.isEmpty() && now >= nextSavesAt) {
+        if (leftOut.isEmpty()) {
+            return;
+        }
+        freeLog();
+        // Or the next start would replay all that the operator has deleted to make room.
+        if (now >= nextSavesAt) {
             nextSavesAt = now + SAVE_EVERY_MILLIS + services.condition().stateBytes() / SAVED_BYTES_PER_MILLI;
             groups.all().forEach(group -> group.wantedSavedIndex = group.appliedIndex());
         }
+    }
+
+    /**
+     * No snapshot will cover a left-out group's entries, so they are moved out of the log. Only those of the first group that
+     * pins it are, which puts a parent's split on a shelf before its child's entries, as a start must read them.
+     */
+    private void freeLog() {
+        Store store = services.store();
+        int[] pinning = store.groupsPinningLog();
+        long limit = groups.snapshots.policy.limitBytes();
+        if (pinning.length == 0 || store.logBytes() <= limit / 2) {
+            return;
+        }
+        GroupReplica parent = groups.find(pinning[0]);
+        if (contains(pinning[0])) {
+            store.shelve(pinning[0], store.freeBytes() - services.settings().diskReserveBytes() / 4);
+        } else if (parent != null && isNeededByLeftOutGroup(parent) && store.logBytes() > 2 * limit) {
+            leaveOut(parent, Absence.Cause.CHILD_LEFT_OUT);
+        }
+    }
+
+    private static boolean isNeededByLeftOutGroup(GroupReplica group) {
+        return group.isPinned()
+                && (group.hasLeftOutChild || group.dependants.stream().anyMatch(LeftOutGroups::isNeededByLeftOutGroup));
+    }
+
+    private void leaveOut(GroupReplica group, Absence.Cause cause) {
+        for (GroupReplica parent : groups.before(group.id)) {
+            parent.hasLeftOutChild |= parent.dependants.contains(group) && group.host.base() == GroupRecord.Base.SPLIT;
+        }
+        groups.retire(group);
+        group.letGoOfState();
+        add(group.id, group.host.record(), cause);
     }
 
     private boolean noteIfOverfull(long readBytes) {

@@ -6,7 +6,7 @@ import io.muster.storage.disk.FileNames;
 
 /** A replica that a running node does not keep up, and why. */
 public record Absence(int group, Cause cause) {
-    private static final String KEEPS_FILES = " Its files are kept, and the node's log grows until the group is back.";
+    private static final String KEEPS_FILES = " Its files are kept.";
 
     /** The order is part of the protocol. */
     public enum Cause {
@@ -17,7 +17,9 @@ public record Absence(int group, Cause cause) {
                 + FileNames.START_NOTE + " in its folder and restart it."),
         TOO_MUCH_DATA("two starts died with more data than the heap can hold." + KEEPS_FILES
                 + " Restart the node with a larger heap, or else delete other data and restart it a minute later."),
-        PARENT_LEFT_OUT("the group that it was split from is left out. It will come back with that one.");
+        PARENT_LEFT_OUT("the group that it was split from is left out. It will come back with that one."),
+        CHILD_LEFT_OUT(
+                "a group that was split from it is left out and needs its log, which had grown too long. It will come back at the next start.");
 
         private final String explanation;
 

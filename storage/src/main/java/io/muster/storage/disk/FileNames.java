@@ -17,6 +17,8 @@ public final class FileNames {
     private static final Pattern SPARE = Pattern.compile("spare-[0-9]+");
     private static final Pattern SNAPSHOT = Pattern.compile("snapshot--?[0-9]+-[0-9a-f]{16}");
 
+    private static final Pattern SHELF = Pattern.compile("entries-[0-9]+-[0-9a-f]{16}");
+
     private FileNames() {}
 
     public static String segment(long number) {
@@ -42,6 +44,14 @@ public final class FileNames {
 
     public static String snapshot(int group, long salt) {
         return String.format(Locale.ROOT, "snapshot-%d-%016x", group, salt);
+    }
+
+    public static String shelf(int group, long salt) {
+        return String.format(Locale.ROOT, "entries-%d-%016x", group, salt);
+    }
+
+    public static boolean isSnapshot(String name) {
+        return SNAPSHOT.matcher(name).matches();
     }
 
     public static int snapshotGroup(String name) {
@@ -83,7 +93,7 @@ public final class FileNames {
     }
 
     public static boolean holdsData(String name) {
-        return isSegment(name) || SNAPSHOT.matcher(name).matches();
+        return isSegment(name) || isSnapshot(name) || SHELF.matcher(name).matches();
     }
 
     public static boolean isScratch(String name) {

@@ -30,6 +30,7 @@ public sealed interface Change {
             case Adopt.TAG -> new Adopt(in.i32(), FilePosition.decode(in), in.i64(), in.bool());
             case Erase.TAG -> new Erase(in.i32());
             case Trim.TAG -> new Trim(in.i64());
+            case Shelve.TAG -> new Shelve(Shelf.decode(in));
             default -> throw new MalformedException("unknown kind of log item: " + tag);
         };
     }
@@ -89,6 +90,16 @@ public sealed interface Change {
         @Override
         public void encode(ByteWriter out) {
             out.u8(TAG).i32(group);
+        }
+    }
+
+    /** All the group's entries are now on this shelf, and no longer count where they were. */
+    record Shelve(Shelf shelf) implements Change {
+        static final int TAG = 6;
+
+        @Override
+        public void encode(ByteWriter out) {
+            shelf.encode(out.u8(TAG));
         }
     }
 

@@ -10,6 +10,7 @@ import io.muster.storage.disk.FilePosition;
 import io.muster.storage.disk.FrameScanner;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,6 +23,7 @@ final class LoadedContents implements Store.Contents {
     private final Replay state;
     private final NavigableMap<Integer, byte[]> records;
     private final NavigableMap<Integer, FilePosition> snapshots;
+    private final List<Shelf> shelves;
     private final boolean damaged;
 
     LoadedContents(Disk disk, Set<String> files, Replay state) {
@@ -30,6 +32,7 @@ final class LoadedContents implements Store.Contents {
         this.state = state;
         this.records = new TreeMap<>(state.logIndex().records());
         this.snapshots = new TreeMap<>(state.logIndex().snapshots());
+        this.shelves = state.logIndex().shelves();
         this.damaged = state.logIndex().damaged();
     }
 
@@ -45,6 +48,7 @@ final class LoadedContents implements Store.Contents {
 
     @Override
     public void readEntries(Consumer<LoggedEntry> entries) {
+        shelves.forEach(shelf -> shelf.read(disk, entries));
         LiveEntries.Filter filter = state.entries().filter();
         state.segmentEnds().forEach((segment, end) -> {
             try {
@@ -86,7 +90,8 @@ final class LoadedContents implements Store.Contents {
         if (end == null) {
             return SnapshotCondition.ABSENT;
         }
-        return files.contains(FileNames.snapshot(group, end.salt())) && SnapshotFile.readWhole(disk, group, end, chunks)
+        String name = FileNames.snapshot(group, end.salt());
+        return files.contains(name) && SnapshotFile.readWhole(disk, name, end, chunks)
                 ? SnapshotCondition.WHOLE
                 : SnapshotCondition.DAMAGED;
     }

@@ -5,7 +5,9 @@ import static io.muster.protocol.Invariants.invariant;
 import io.muster.storage.disk.FileNames;
 import io.muster.storage.disk.FilePosition;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -19,6 +21,7 @@ final class LogIndex {
     private final NavigableMap<Integer, byte[]> records = new TreeMap<>();
     private final NavigableMap<Integer, FilePosition> snapshots = new TreeMap<>();
     private final NavigableMap<Integer, Whereabouts> groups = new TreeMap<>();
+    private final NavigableMap<Integer, Shelf> shelves = new TreeMap<>();
     private final NavigableMap<Long, Long> endedSegmentBytes = new TreeMap<>();
     private long endedBytes;
     private long segment;
@@ -31,11 +34,14 @@ final class LogIndex {
         changeBytes += change.size();
         damaged &= change instanceof Change.Trim;
         switch (change) {
-            case Change.Append append ->
+            case Change.Append append -> {
+                narrowShelf(append.group(), 0, append.index() - 1);
                 groups.computeIfAbsent(append.group(), _ -> new Whereabouts()).add(append.index(), segment);
+            }
             case Change.Save save -> records.put(save.key(), save.record());
             case Change.Adopt adopt -> {
                 snapshots.put(adopt.group(), adopt.snapshot());
+                narrowShelf(adopt.group(), adopt.index() + 1, adopt.keepLater() ? Long.MAX_VALUE : 0);
                 Whereabouts entries = groups.get(adopt.group());
                 if (entries != null && adopt.keepLater() && adopt.index() < entries.lastIndex) {
                     entries.dropThrough(adopt.index());
@@ -45,7 +51,12 @@ final class LogIndex {
             }
             case Change.Erase erase -> {
                 snapshots.remove(erase.group());
+                forgetShelf(erase.group());
                 groups.remove(erase.group());
+            }
+            case Change.Shelve(Shelf shelf) -> {
+                addShelf(shelf);
+                groups.remove(shelf.group());
             }
             case Change.Trim trim -> trimTo(trim.firstSegment());
         }
@@ -93,6 +104,49 @@ final class LogIndex {
                 .filter(group -> group.getValue().oldestSegment() == oldest)
                 .mapToInt(Map.Entry::getKey)
                 .toArray();
+    }
+
+    /** In the order of their groups. */
+    List<Shelf> shelves() {
+        return shelves.isEmpty() ? List.of() : List.copyOf(shelves.values());
+    }
+
+    void addShelf(Shelf shelf) {
+        shelves.put(shelf.group(), shelf);
+    }
+
+    void forgetShelf(int group) {
+        shelves.remove(group);
+    }
+
+    boolean needsFileOf(Shelf shelf) {
+        Shelf current = shelves.get(shelf.group());
+        return current != null && current.end().equals(shelf.end());
+    }
+
+    private void narrowShelf(int group, long first, long last) {
+        if (!shelves.isEmpty()) {
+            shelves.computeIfPresent(group, (_, shelf) -> shelf.within(first, last));
+        }
+    }
+
+    /** Null unless the group has entries in the log, and all are in segments before this one. */
+    ShelfWriter.@Nullable Source entriesBefore(int group, long endSegment) {
+        Whereabouts entries = groups.get(group);
+        if (entries == null || entries.stretches.getLast().segment >= endSegment) {
+            return null;
+        }
+        List<String> files = new ArrayList<>();
+        endedSegmentBytes
+                .subMap(entries.oldestSegment(), endSegment)
+                .keySet()
+                .forEach(each -> files.add(FileNames.segment(each)));
+        Shelf earlier = shelves.get(group);
+        if (earlier != null) {
+            files.add(earlier.name());
+        }
+        long firstIndex = earlier != null ? earlier.firstIndex() : entries.stretches.getFirst().firstIndex;
+        return new ShelfWriter.Source(group, firstIndex, entries.lastIndex, files);
     }
 
     void markDamaged() {

@@ -37,6 +37,7 @@ final class LogRecovery {
         state.logIndex()
                 .snapshots()
                 .forEach((group, snapshot) -> needed.add(FileNames.snapshot(group, snapshot.salt())));
+        state.logIndex().shelves().forEach(shelf -> needed.add(shelf.name()));
         provenCurrent = mark != null
                 && scan.damage() == null
                 && state.covers(mark)
@@ -143,7 +144,7 @@ final class LogRecovery {
         long timesCopied =
                 state.origin().timesCopiedOn(disk, files, state.logIndex().segment());
         segments.inherit(state.neededSegments(), state.end(), timesCopied);
-        segments.start(state.logIndex().roll(next));
+        segments.start(state.logIndex().roll(next), state.logIndex().shelves());
         deleteAll(name -> FileNames.isNewest(name) && !name.equals(FileNames.newest(next)));
     }
 

@@ -58,6 +58,18 @@ final class LogScan {
             damage = "a log file before "
                     + FileNames.segment(chains.getLast().neededSegments().getFirst()) + " is missing or damaged";
         }
+        chains.forEach(chain -> dropBrokenShelves(chain, files));
+    }
+
+    private void dropBrokenShelves(Replay chain, List<String> files) {
+        for (Shelf shelf : chain.logIndex().shelves()) {
+            if (!files.contains(shelf.name()) || !shelf.isWholeOn(disk)) {
+                chain.logIndex().forgetShelf(shelf.group());
+                if (damage == null && chain.equals(chains.getLast())) {
+                    damage = shelf.name() + " is missing or damaged";
+                }
+            }
+        }
     }
 
     /** If two heads name one segment, the later wins: the earlier is left over from before some damage. */

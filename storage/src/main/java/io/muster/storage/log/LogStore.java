@@ -41,6 +41,11 @@ public final class LogStore implements Store {
     private long written;
     private long writtenBytes;
     private long writtenAtLastLook;
+    /** Once a later write is synced, all segments but the newest have been sealed. */
+    private long writtenAtRoll;
+
+    private boolean shelving;
+    private long refusedShelfBytes;
     private Progress synced = new Progress(0, 0);
 
     /** {@code random} must not repeat what it gave an earlier run: lineages and files are told apart by it. */
@@ -128,6 +133,35 @@ public final class LogStore implements Store {
         if (oldSnapshot != null) {
             obsoleteFiles.add(oldSnapshot);
         }
+        writeAndTrim(change);
+    }
+
+    @Override
+    public void shelve(int group, long mostBytes) {
+        if (shelving || mostBytes < refusedShelfBytes || synced.writes() <= writtenAtRoll) {
+            return;
+        }
+        ShelfWriter.Source source = logIndex.entriesBefore(group, logIndex.segment());
+        if (source != null) {
+            shelving = true;
+            long salt = Framing.randomNonZero(random);
+            workers.inBackground(() -> {
+                ShelfWriter copier = new ShelfWriter(disk, source, mostBytes);
+                Shelf shelf = copier.write(salt);
+                workers.onCaller(() -> onShelved(shelf, copier.bytes()));
+            });
+        }
+    }
+
+    private void onShelved(@Nullable Shelf shelf, long bytes) {
+        shelving = false;
+        refusedShelfBytes = shelf == null ? bytes : 0;
+        if (shelf != null) {
+            writeAndTrim(new Change.Shelve(shelf));
+        }
+    }
+
+    private void writeAndTrim(Change change) {
         write(change);
         long firstNeeded = logIndex.oldestPinnedOr(logIndex.segment());
         if (firstNeeded > logIndex.firstSegment()) {
@@ -137,7 +171,13 @@ public final class LogStore implements Store {
 
     private void write(Change change) {
         invariant(writer != null, "a store is loaded before it is written");
+        List<Shelf> shelves = logIndex.shelves();
         logIndex.apply(change);
+        for (Shelf shelf : shelves) {
+            if (!logIndex.needsFileOf(shelf)) {
+                obsoleteFiles.add(shelf.name());
+            }
+        }
         unflushed.add(change);
         written++;
         writtenBytes += change.size();
@@ -160,7 +200,8 @@ public final class LogStore implements Store {
             obsoleteFiles = new ArrayList<>();
         }
         if (logIndex.changeBytes() >= segmentBytes) {
-            writer().submit(new LogWriter.Roll(logIndex.roll(logIndex.segment() + 1)));
+            writtenAtRoll = written;
+            writer().submit(new LogWriter.Roll(logIndex.roll(logIndex.segment() + 1), logIndex.shelves()));
         }
     }
 

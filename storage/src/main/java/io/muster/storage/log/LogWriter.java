@@ -26,7 +26,7 @@ final class LogWriter {
     /** Changes that are kept or lost together, and the files that are not needed once they are kept. */
     record Flush(List<Change> changes, List<String> obsoleteFiles, Progress progress) implements Job {}
 
-    record Roll(LogCheckpoint checkpoint) implements Job {}
+    record Roll(LogCheckpoint checkpoint, List<Shelf> shelves) implements Job {}
 
     private final Segments segments;
     private final WriterThreads workers;
@@ -68,7 +68,7 @@ final class LogWriter {
             case null -> rest(); // The job that woke us went into the last frame.
             case Roll roll -> {
                 jobs.remove();
-                segments.start(roll.checkpoint());
+                segments.start(roll.checkpoint(), roll.shelves());
                 rest();
             }
             case Flush _ -> writeFrame();

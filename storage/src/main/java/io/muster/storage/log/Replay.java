@@ -25,6 +25,7 @@ final class Replay {
         earlierEnds.add(head.previousEnd());
         segments.add(head.checkpoint().segment());
         logIndex.enter(head.checkpoint());
+        head.shelves().forEach(logIndex::addShelf);
         appendsInSegment = 0;
     }
 
@@ -36,6 +37,7 @@ final class Replay {
             case Change.Adopt adopt ->
                 entries.dropThrough(adopt.group(), adopt.keepLater() ? adopt.index() : Long.MAX_VALUE);
             case Change.Erase erase -> entries.erase(erase.group());
+            case Change.Shelve shelve -> entries.erase(shelve.shelf().group());
             case Change.Save _, Change.Trim _ -> {}
         }
     }

@@ -87,7 +87,7 @@ public final class SalvageReader {
             fragments.add(new FrozenStore(all, names, stretch));
         }
         for (String name : names) {
-            if (FileNames.holdsData(name) && !FileNames.isSegment(name)) {
+            if (FileNames.isSnapshot(name)) {
                 fragments.add(snapshotAlone(all, name));
             }
         }

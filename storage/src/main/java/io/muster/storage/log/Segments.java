@@ -76,12 +76,12 @@ final class Segments {
     }
 
     /** Ends the current segment, all of which is synced, and durably starts the next. */
-    void start(LogCheckpoint checkpoint) throws IOException {
+    void start(LogCheckpoint checkpoint, List<Shelf> shelves) throws IOException {
         String scratch = spares.isEmpty() ? FileNames.spare(checkpoint.segment()) : spares.removeLast();
         var next = FrameWriter.begin(disk.open(scratch), Framing.randomNonZero(salts));
         Frame head = new Frame();
         FileOrigin origin = FileOrigin.begin(disk, checkpoint.segment(), scratch, timesCopied);
-        new SegmentHead(lineage, syncedEnd, checkpoint, origin).encode(head.out);
+        new SegmentHead(lineage, syncedEnd, checkpoint, origin, shelves).encode(head.out);
         next.write(head);
         next.sync();
         disk.rename(scratch, FileNames.segment(checkpoint.segment()));

@@ -117,15 +117,14 @@ final class SnapshotFile implements Store.SnapshotWriter {
     @Override
     public void readBack(Consumer<byte[]> chunks) {
         invariant(isFinished(), "a snapshot is read once it is finished");
-        if (!readWhole(disk, group, end, chunks)) {
+        if (!readWhole(disk, FileNames.snapshot(group, salt), end, chunks)) {
             throw new UncheckedIOException(
                     new IOException(FileNames.snapshot(group, salt) + " does not hold what was just written to it"));
         }
     }
 
     /** Returns whether the file was whole. */
-    static boolean readWhole(Disk disk, int group, FilePosition end, Consumer<byte[]> chunks) {
-        String name = FileNames.snapshot(group, end.salt());
+    static boolean readWhole(Disk disk, String name, FilePosition end, Consumer<byte[]> chunks) {
         try (var file = disk.open(name)) {
             FrameScanner frames = FrameScanner.open(file, name);
             if (frames == null || frames.end().salt() != end.salt()) {

@@ -15,7 +15,9 @@ import io.muster.storage.log.Change;
 import io.muster.storage.log.FileOrigin;
 import io.muster.storage.log.LogCheckpoint;
 import io.muster.storage.log.SegmentHead;
+import io.muster.storage.log.Shelf;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -52,12 +54,14 @@ class FormatTest {
                         place,
                         new LogCheckpoint(
                                 2, 1, false, new TreeMap<>(Map.of(-1, new byte[5])), new TreeMap<>(Map.of(0, place))),
-                        new FileOrigin(1, 2, 3))
+                        new FileOrigin(1, 2, 3),
+                        List.of(new Shelf(0, place, 1, 2)))
                 .encode(out);
         new Change.Append(0, 1, 1, new byte[9]).encode(out);
         new Change.Save(0, new byte[3]).encode(out);
         new Change.Adopt(0, place, 1, true).encode(out);
         new Change.Erase(0).encode(out);
+        new Change.Shelve(new Shelf(0, place, 1, 2)).encode(out);
         new Change.Trim(2).encode(out);
         byte[] bytes = out.toArray();
         for (int left = random.nextInt(1, 9); left > 0; left--) {

@@ -90,6 +90,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public void shelve(int group, long mostBytes) {
+        store.shelve(group, mostBytes);
+    }
+
+    @Override
     public Contents load() {
         return store.load();
     }

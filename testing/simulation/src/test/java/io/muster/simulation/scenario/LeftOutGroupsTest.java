@@ -193,6 +193,75 @@ class LeftOutGroupsTest extends Story {
         }
     }
 
+    @Test
+    void theLogIsFreedAndTheGroupsEntriesAreKept() {
+        logFatalEntry();
+        add(3);
+        limitLog();
+        assertThat(deathsUntilStart()).isEqualTo(2);
+
+        writeManyTimesTheLogsLimit();
+
+        assertThat(c.running().store().logBytes()).isLessThan(3 * MIB);
+        startWithEveryGroup();
+        assertThat(c.replica(groupOfObjects()).orElseThrow().objects()).isEqualTo(2);
+        untilHealthy();
+        assertReturns(clientOnlyOf(c).call(GET), 3L);
+    }
+
+    @Test
+    void soItIsWhenAParentMustKeepItsLogForAChild() {
+        int parent = groupOfObjects();
+        int child = Slots.ofName(TAG);
+        limitLog();
+        add(3);
+        world.runFor(SECOND);
+        c.drive().slowBy(1500 * MILLISECOND);
+        primary().running().node().replicas().stream()
+                .filter(replica -> replica.id == parent)
+                .forEach(replica -> replica.split(child));
+        assertReturns(writer.follow(writer.muster().callAsync("greedy", TAG, "add")), 1L);
+        within(
+                10 * SECOND,
+                () -> c.replica(child).filter(replica -> replica.objects() == 2).isPresent());
+        c.running().node().replicas().forEach(replica -> replica.replica.saveCommit());
+        long written = c.running().store().written();
+        within(10 * SECOND, () -> c.running().store().synced() >= written);
+        c.crash();
+        c.drive().slowBy(0);
+        assertThat(deathsUntilStart()).isEqualTo(2);
+
+        writeManyTimesTheLogsLimit();
+
+        assertThat(c.running().store().logBytes()).isLessThan(3 * MIB);
+        assertThat(c.running().status().absences())
+                .containsExactly(
+                        new Absence(parent, Absence.Cause.CHILD_LEFT_OUT),
+                        new Absence(child, Absence.Cause.FATAL_STEP));
+        startWithEveryGroup();
+        assertThat(c.replica(child).orElseThrow().objects()).isEqualTo(2);
+        untilHealthy();
+    }
+
+    /** From each node's next start. */
+    private void limitLog() {
+        setup.logBytes(MIB).segmentBytes(MIB / 8);
+    }
+
+    private void writeManyTimesTheLogsLimit() {
+        for (int i = 0; i < 100; i++) {
+            assertReturns(writer.call(ModelRequest.of("value", tagOf(0), "set", new byte[100_000])), null);
+            world.runFor(100 * MILLISECOND);
+        }
+    }
+
+    /** No time passes, so what it then holds has come from its own disk. */
+    private void startWithEveryGroup() {
+        c.crash();
+        c.drive().disk().deleteStartNote();
+        c.start();
+    }
+
     private static String tagOf(int place) {
         return tagIn(place * Slots.COUNT / GROUPS, (place + 1) * Slots.COUNT / GROUPS);
     }
