@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -113,15 +114,29 @@ final class StoredFields {
                 }
             }
             // Last, since a comparator may read other fields.
-            for (Map.Entry<Field, Order> initial : initialOrders.entrySet()) {
-                Object value = initial.getKey().get(object);
-                boolean keepsOwn = initial.getValue().comparator() == null && Order.of(value) != null;
-                if (value != null
-                        && !keepsOwn
-                        && values.containsKey(initial.getKey().getName())) {
-                    initial.getKey().set(object, initial.getValue().fill(value));
+            for (Field field : List.copyOf(initialOrders.keySet())) {
+                if (values.containsKey(field.getName())) {
+                    sort(field, Objects.requireNonNull(initialOrders.get(field)));
                 }
             }
+        }
+
+        /** Items that were stored without this order may tie in it. The field then stays as it was stored, and loses none. */
+        private void sort(Field field, Order order) throws IllegalAccessException {
+            Object value = field.get(object);
+            if (value == null || (order.comparator() == null && Order.of(value) != null)) {
+                return;
+            }
+            Object sorted = order.fill(value);
+            if (sizeOf(sorted) == sizeOf(value)) {
+                field.set(object, sorted);
+            } else {
+                initialOrders.remove(field);
+            }
+        }
+
+        private static int sizeOf(Object container) {
+            return container instanceof Map<?, ?> map ? map.size() : ((Collection<?>) container).size();
         }
 
         private void set(StoredField stored, @Nullable Object value) throws IllegalAccessException {

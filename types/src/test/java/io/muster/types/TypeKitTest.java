@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TypeKitTest {
     private static final String ADDS = "public long poke(long n) { return count += n; }";
@@ -304,6 +306,27 @@ class TypeKitTest {
         assertThat(jar.run("probe", old.bool(false).toArray(), "poke", new ByteReader(arguments.toArray()))
                         .result())
                 .isEqualTo(Values.result(size));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Set<Long> seen = new TreeSet<>(Comparator.comparing(x -> x / 10));",
+                "Collection<Long> seen = new TreeSet<>(Comparator.comparing(x -> x / 10));",
+                "Map<String, Long> seen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);"
+            })
+    void storedItemsThatTieInAFieldsOrderAreAllKept(String field) throws IOException {
+        ByteWriter old = new ByteWriter().bool(true).text("seen");
+        Values.write(old, field.startsWith("Map") ? Map.of("a", 1, "A", 2) : List.of(5, 6));
+        TypeJar jar = new TypeJar(Jars.probe(scratch, field + " public long poke(long n) { return seen.size(); }"));
+        ByteWriter arguments = new ByteWriter();
+        Values.write(arguments, 0);
+        byte[] state = old.bool(false).toArray();
+        for (int call = 0; call < 2; call++) {
+            var run = jar.run("probe", state, "poke", new ByteReader(arguments.toArray()));
+            assertThat(run.result()).isEqualTo(Values.result(2));
+            state = run.state();
+        }
     }
 
     @Test
