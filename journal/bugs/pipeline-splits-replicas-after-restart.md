@@ -9,7 +9,7 @@ node was killed.
 snapshot 24. So the restarted primary refused a lock that its followers took, and they skipped every later call to that slot.
 
 **Fix.** `LiveObject.dataBytes` is the same on every replica, and a hold goes by that. Entries of earlier releases keep the old expression,
-which no gate can make deterministic.
+which no gate can make deterministic, and a replay [corrects it from the log](upgrade-loses-pipelined-writes.md).
 
 **Tests.** `ReloadedReplicaTest` gives every method of every type, every Redis command, waves, staged writes and deployed calls to two
 replicas. One is reloaded from a snapshot after every entry, under another size of region. On the old code it found this bug and no other.

@@ -2,6 +2,7 @@ package io.muster.ext.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.muster.objects.map.LiveMap;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallView;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One of a {@link Wave}'s operations, in the group of its slot. */
@@ -48,8 +50,17 @@ public final class WaveCall {
     private final Replies replies;
     private final ByteReader in;
     private final Wave wave;
+    private final DoubtfulHolds doubts;
 
-    private WaveCall(Dispatcher group, NamespaceState space, long key, boolean full, Replies replies, ByteReader in) {
+    private WaveCall(
+            Dispatcher group,
+            DoubtfulHolds doubts,
+            NamespaceState space,
+            long key,
+            boolean full,
+            Replies replies,
+            ByteReader in) {
+        this.doubts = doubts;
         this.group = group;
         this.space = space;
         this.full = full;
@@ -65,10 +76,19 @@ public final class WaveCall {
 
     /** Leaves the result in the host. */
     public static void apply(
-            Dispatcher group, NamespaceState space, CallView call, long key, boolean full, Replies replies) {
+            Dispatcher group,
+            DoubtfulHolds doubts,
+            NamespaceState space,
+            CallView call,
+            long key,
+            boolean full,
+            Replies replies) {
+        if (group.host.rules().holdsByDataBytes()) {
+            doubts.clear(); // Snapshots leave them out, so no entry of this release may depend on them.
+        }
         ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
         try {
-            WaveCall step = new WaveCall(group, space, key, full, replies, in);
+            WaveCall step = new WaveCall(group, doubts, space, key, full, replies, in);
             group.host.complete(step.apply(call.method().toString()));
         } catch (MalformedException e) {
             group.host.complete(Status.BAD_ARGUMENT.result("not a step of a wave: " + e.getMessage()));
@@ -80,7 +100,7 @@ public final class WaveCall {
             case "open" -> Values.result(open());
             case "hold" -> Values.result(hold());
             case "decide" -> Values.result(decide(count()));
-            case "run" -> Objects.requireNonNullElseGet(run(count()), this::collect);
+            case "run" -> Objects.requireNonNullElseGet(run(count(), true), this::collect);
             case "finish" -> finish(count());
             case "settle" -> Values.result(settle(in.upTo(Wave.ALL_SLOTS)));
             case "close" -> Values.result(remove(RECORD) != null);
@@ -111,18 +131,55 @@ public final class WaveCall {
         if (places != steps.size() || places > Wave.MOST_COMMANDS || content.length > Wave.MOST_BYTES) {
             throw new MalformedException("bad commands");
         }
-        return !full
-                && !space.room.isLocked(slot)
-                && steps.stream().allMatch(this::hasShortReply)
-                && reservesRoom(steps)
-                && add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
+        if (full || space.room.isLocked(slot)) {
+            return false;
+        }
+        if (group.host.rules().holdsByDataBytes()) {
+            return haveShortReplies(steps, object -> object.live.dataBytes()) && reservesRoom(steps) && lock(content);
+        }
+        if (!haveShortReplies(steps, WaveCall::oldEstimate)) {
+            doubts.add(place(), wave, content);
+            return false;
+        }
+        doubts.granted.put(place(), wave);
+        return lock(content);
+    }
+
+    private boolean lock(byte[] content) {
+        return add(LOCK, content, PATIENCE_MILLIS, wave.settle(slot));
+    }
+
+    /** It errs on the large side. The log corrects a wrong refusal, but nothing in it ends a lock that never was. */
+    private static long oldEstimate(StoredObject object) {
+        return object.bytes() <= MOST_SHOWN_BYTES && object.live instanceof LiveMap map
+                ? object.bytes() + map.bytesMoreIfMerged()
+                : object.bytes();
+    }
+
+    /** The commands of a hold that the replay refused, if this step shows that it was granted. */
+    private byte @Nullable [] grantLate(int count, boolean isFromHolder) {
+        byte[] content = doubts.take(place(), wave);
+        if (content == null
+                || !(isFromHolder
+                        || Arrays.stream(PackedLongs.read(new ByteReader(content)))
+                                .anyMatch(each -> each < count))) {
+            return null;
+        }
+        // A lock's timer takes one of the group's numbers, which later entries name. One behind this hold never was.
+        Wave behind = doubts.granted.remove(place());
+        if (behind == null) {
+            lock(content);
+        }
+        remove(nameOf(LOCK, behind == null ? wave : behind));
+        return content;
+    }
+
+    private DoubtfulHolds.Place place() {
+        return new DoubtfulHolds.Place(space.generation, slot);
     }
 
     /** Held commands must run, so this is their only check. Those that fail it go alone, and can then be put off. */
     private boolean reservesRoom(List<RedisScript.Step> steps) {
-        if (!group.host.rules().admitsEveryCall()) {
-            return true;
-        }
         ScriptBounds bounds = new ScriptBounds(steps, new RedisCall(group, space, Slots.firstKey(slot), full, replies));
         if (bounds.replyBytes() > Wave.MOST_BYTES
                 || group.host.admitWork(Purpose.ORDINARY, bounds.growth(), bounds.replyBytes())
@@ -134,19 +191,14 @@ public final class WaveCall {
     }
 
     /** All the slots' replies come at once, and no connection has made room for them. */
-    private boolean hasShortReply(RedisScript.Step step) {
-        if (!step.command().mayShowValues(step.words())) {
-            return true;
-        }
-        return Wave.takes(step)
-                && Arrays.stream(step.words())
-                        .skip(1)
-                        .map(this::object)
-                        .allMatch(object -> object == null || sizeOf(object) <= MOST_SHOWN_BYTES);
-    }
-
-    private long sizeOf(StoredObject object) {
-        return group.host.rules().holdsByDataBytes() ? object.live.dataBytes() : object.bytes();
+    private boolean haveShortReplies(List<RedisScript.Step> steps, ToLongFunction<StoredObject> size) {
+        return steps.stream()
+                .filter(step -> step.command().mayShowValues(step.words()))
+                .allMatch(step -> Wave.takes(step)
+                        && Arrays.stream(step.words())
+                                .skip(1)
+                                .map(this::object)
+                                .allMatch(object -> object == null || size.applyAsLong(object) <= MOST_SHOWN_BYTES));
     }
 
     private long decide(int count) {
@@ -186,8 +238,10 @@ public final class WaveCall {
     }
 
     /** Returns null if the slot is not held. */
-    private byte @Nullable [] run(int count) {
-        byte[] content = remove(LOCK);
+    private byte @Nullable [] run(int count, boolean isFromHolder) {
+        byte[] locked = remove(LOCK);
+        doubts.granted.remove(place(), wave);
+        byte[] content = locked == null ? grantLate(count, isFromHolder) : locked;
         if (content == null) {
             return null;
         }
@@ -203,7 +257,7 @@ public final class WaveCall {
     }
 
     private byte[] finish(int count) {
-        byte[] result = run(count);
+        byte[] result = run(count, false);
         if (result != null && count > 0) {
             add(REPLIES, result, REPLIES_KEPT_MILLIS, wave.run(slot, 0));
         }
@@ -221,7 +275,7 @@ public final class WaveCall {
     }
 
     private boolean add(String part, byte[] content, long patienceMillis, ByteWriter reminder) {
-        byte[] name = nameOf(part);
+        byte[] name = nameOf(part, wave);
         if (object(name) != null) {
             return false;
         }
@@ -236,16 +290,20 @@ public final class WaveCall {
     }
 
     private byte @Nullable [] remove(String part) {
-        StoredObject found = find(part);
-        if (found == null) {
+        return remove(nameOf(part, wave));
+    }
+
+    private byte @Nullable [] remove(byte[] name) {
+        StoredObject found = object(name);
+        if (found == null || !(found.live instanceof Intent intent)) {
             return null;
         }
-        group.host.delete(space, keyOf(found.name), found, replies);
-        return ((Intent) found.live).content;
+        group.host.delete(space, keyOf(name), found, replies);
+        return intent.content;
     }
 
     private @Nullable StoredObject find(String part) {
-        StoredObject found = object(nameOf(part));
+        StoredObject found = object(nameOf(part, wave));
         return found != null && found.live instanceof Intent ? found : null;
     }
 
@@ -253,8 +311,8 @@ public final class WaveCall {
         return space.objects.find(keyOf(name), name, 0, name.length);
     }
 
-    private byte[] nameOf(String part) {
-        return Slots.nameIn(slot, part + "-" + Long.toHexString(wave.id()));
+    private byte[] nameOf(String part, Wave of) {
+        return Slots.nameIn(slot, part + "-" + Long.toHexString(of.id()));
     }
 
     private static long keyOf(byte[] name) {

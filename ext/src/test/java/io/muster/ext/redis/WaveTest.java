@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.ext.Extensions;
 import io.muster.objects.BuiltInTypes;
+import io.muster.objects.compat.LogRules;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.CallHeader;
 import io.muster.protocol.CallView;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaveTest {
     private static final GroupStates STATES =
@@ -52,6 +54,91 @@ class WaveTest {
         assertThat(make(wave.decide(3))).isEqualTo(3L);
         assertThat(textOf(make(wave.run(Slots.ofName("b"), 3)))).containsExactly(":1");
         assertThat(group.call(generated(2, 1).add("b"))).isEqualTo(2L);
+    }
+
+    /** Merged counts take less heap than counts from a snapshot, so only the replica that merged them held this map. */
+    @Test
+    void anOldHoldThatWasGrantedRunsOnAReplicaThatWouldHaveRefusedIt() {
+        replayFromASnapshotOf(200, 1L);
+        for (int id = 1; id <= 3; id++) {
+            Wave old = new Wave(id, wave.home());
+            make(hold(old, "b", new long[] {0, 1}, "HINCRBY b done 1", "HGET b done"));
+            make(old.run(Slots.ofName("b"), 2));
+        }
+
+        assertThat(group.call(generated(3, 1).call("map", "b", "get", "done"))).isEqualTo(3L);
+        assertThat(group.state.view().objectCount()).isEqualTo(1);
+    }
+
+    /** Merged vectors take more heap. Their replica refused the hold, and ran the calls that followed it. */
+    @Test
+    void anOldHoldThatWasRefusedPutsNothingOffOnAReplicaThatWouldHaveGrantedIt() {
+        replayFromASnapshotOf(52, new long[16]);
+        make(hold(wave, "b", new long[] {0, 1}, "HINCRBY b done 100", "HGET b done"));
+
+        assertThat(group.call(generated(3, 1).call("map", "b", "merge-and-get", "done", 1)))
+                .isEqualTo(1L);
+        group.state.allow(Room.UNLIMITED);
+        group.pass(OVERDUE_MILLIS);
+        makeReminders();
+        assertThat(group.call(generated(3, 2).call("map", "b", "get", "done"))).isEqualTo(1L);
+        assertThat(group.state.view().objectCount()).isEqualTo(1);
+    }
+
+    @Test
+    void anOldHoldBehindOneThatTurnsOutToBeGrantedIsUndone() {
+        replayFromASnapshotOf(200, 1L);
+        make(hold(wave, "b", new long[] {0, 1}, "HINCRBY b done 1", "HGET b done"));
+        make(hold(new Wave(2, wave.home()), "b", new long[] {0}, "HINCRBY b done 100"));
+        make(wave.run(Slots.ofName("b"), 2));
+
+        assertThat(group.call(generated(3, 1).call("map", "b", "merge-and-get", "done", 100)))
+                .isEqualTo(101L);
+    }
+
+    @Test
+    @ExpectedToFail("the log shows that the hold was granted only after the call that it put off")
+    void aCallThatAnOldHoldPutOffIsReplayedAfterIt() {
+        replayFromASnapshotOf(200, 1L);
+        make(hold(wave, "b", new long[] {0, 1}, "HSET b owner first", "HGET b owner"));
+        group.send(generated(3, 1).call("map", "b", "set", "owner", "second"));
+        make(wave.run(Slots.ofName("b"), 2));
+        group.send(generated(3, 1).call("map", "b", "set", "owner", "second"));
+
+        assertThat(group.call(generated(3, 2).call("map", "b", "get", "owner"))).isEqualTo("second");
+    }
+
+    @Test
+    void aHoldThatIsGrantedLateLeavesTheGroupsNumbersAsTheyWere() {
+        Replica merged = replayFromASnapshotOf(200, 1L);
+        Replica reloaded = group;
+        for (Replica each : List.of(merged, reloaded)) {
+            group = each;
+            sequence = 0;
+            group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+            for (int id = 1; id <= 3; id++) {
+                Wave old = new Wave(id, wave.home());
+                make(hold(old, "b", new long[] {0, 1}, "HINCRBY b done 1", "HGET b done"));
+                if (id == 1) {
+                    make(hold(new Wave(9, wave.home()), "b", new long[] {0}, "HINCRBY b done 100"));
+                }
+                make(old.run(Slots.ofName("b"), id == 2 ? 0 : 2));
+            }
+            make(wave.close());
+        }
+
+        assertThat(reloaded.digest()).isEqualTo(merged.digest());
+    }
+
+    /** Returns the replica that made the merges. */
+    private Replica replayFromASnapshotOf(int keys, Object term) {
+        for (int i = 0; i < 2 * keys; i++) {
+            group.send(generated(2, i + 1).call("map", "b", "merge", "leaf-%03d".formatted(i % keys), term));
+        }
+        Replica merged = group;
+        group = group.restored();
+        group.state.allow(Room.UNLIMITED.under(LogRules.VERSION_3));
+        return merged;
     }
 
     @Test

@@ -242,6 +242,16 @@ abstract class Entries implements LiveObject {
         return HEAP_BYTES_WHEN_EMPTY + heapBytes;
     }
 
+    /** What {@link #bytes} could gain at most if every array had been merged into. It visits every key. */
+    public final long bytesMoreIfMerged() {
+        long[] more = {0};
+        scan((key, value) -> {
+            more[0] += Math.max(0, StoredValues.heapBytesIfMerged(value) - heapBytesOf(value));
+            return true;
+        });
+        return more[0];
+    }
+
     /** Packed longs count as unpacked, since a merge unpacks them without reserving room. */
     private static long heapBytesOf(Object value) {
         return Math.max(StoredValues.heapBytes(value), StoredValues.weight(value));

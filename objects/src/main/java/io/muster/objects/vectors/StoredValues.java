@@ -199,6 +199,11 @@ public final class StoredValues {
         return value instanceof Accumulator accumulator ? accumulator.bytes() : ((ChunkedResult) value).heapBytes();
     }
 
+    /** A snapshot does not say whether an array of 64-bit elements has been merged into. */
+    public static long heapBytesIfMerged(Object value) {
+        return heapBytes(value instanceof byte[] && wideLength(value) > 0 ? of(toAccumulator(value)) : value);
+    }
+
     /** The length of the result that holds a value, unless that is an array which has been merged into. */
     public static int resultLength(Object value) {
         if (value instanceof ShortSum) {

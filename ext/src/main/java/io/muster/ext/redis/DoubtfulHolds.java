@@ -1,0 +1,47 @@
+package io.muster.ext.redis;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest holds of release 0.3.0 that a group's replay has refused for an object's size. That release went by heap
+ * estimates which a replay lacks, so it may have granted them, and then its log soon tells their commands to run.
+ */
+public final class DoubtfulHolds {
+    private static final int KEPT_BYTES = 256 << 10;
+    private static final int BYTES_PER_HOLD = 128;
+
+    record Place(long namespace, int slot) {}
+
+    private record Hold(Place place, Wave wave) {}
+
+    private final SequencedMap<Hold, byte[]> refused = new LinkedHashMap<>();
+    private long bytes;
+
+    /** The holds that the replay has granted, and that have yet to run. */
+    final Map<Place, Wave> granted = new HashMap<>();
+
+    void add(Place place, Wave wave, byte[] commands) {
+        take(place, wave);
+        refused.put(new Hold(place, wave), commands);
+        bytes += BYTES_PER_HOLD + commands.length;
+        while (bytes > KEPT_BYTES) {
+            bytes -= BYTES_PER_HOLD + refused.pollFirstEntry().getValue().length;
+        }
+    }
+
+    byte @Nullable [] take(Place place, Wave wave) {
+        byte[] commands = refused.remove(new Hold(place, wave));
+        bytes -= commands == null ? 0 : BYTES_PER_HOLD + commands.length;
+        return commands;
+    }
+
+    void clear() {
+        refused.clear();
+        granted.clear();
+        bytes = 0;
+    }
+}
