@@ -15,11 +15,9 @@ meanwhile.
 
 **Tests.** `IdentityStoriesTest.aFolderThatAPartnerHasRefusedDoesNotCountOnADeadPartnersWord` and `...DoesNotCountBesideOneThatSlept`.
 
-**What is left.** The simulator's seed 92000616, with joins and drains favoured, took a replica that was being filled for a sign of the refusal,
+**What was left.** The simulator's seed 92000616, with joins and drains favoured, took a replica that was being filled for a sign of the refusal,
 and killed the partner before that had objected. The draw now waits for the refusal itself. But the run showed that a frozen original which only a
-*bystander* refuses still serves with the node that was down, as it did in 0.3.0. Stopping for any bystander would let one that has met a
-stray copy take out a sound node beside a dead one. A fix that is left to try: the bystander records whether the other folder was ever
-trusted, which a stray never is, and says so in its refusal. `BystanderStoriesTest.anOriginalThatWakesAndIsRefusedOnlyByTheBystanderServesNothing`
-is expected to fail.
+*bystander* refuses still served with the node that was down, as it did in 0.3.0. Stopping for any bystander would let one that has met a
+stray copy take out a sound node beside a dead one. That is [now fixed](bystander-records-a-stray-copy.md) too.
 
 **Case.** `leads/dead-partner-vouches-for-refused-folder`.

@@ -97,7 +97,7 @@ record Inbound(
             case DIGEST -> ifAdmitted(origin, in, () -> groups.onDigest(peer, in));
             case HOUSEKEEPING -> {
                 byte[] message = in.blob();
-                if (epochs.admits(origin)) {
+                if (epochs.admitsGossip(origin)) {
                     housekeeper.receive(peer, message);
                 }
             }

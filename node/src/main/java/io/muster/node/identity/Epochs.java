@@ -59,6 +59,7 @@ public final class Epochs implements Peers.Header {
     private final Verdicts verdicts;
     private final DiskProgress progress;
     private long ownWritesTold;
+    private boolean hasServed;
     private boolean ticketHonoured;
     private long nextPartnerQueryAt;
 
@@ -107,7 +108,7 @@ public final class Epochs implements Peers.Header {
         if (node != self) {
             KnownPeer peer = contacts.of(node);
             packet.i64(own.epoch().nonce()).i64(peer.accepted ? peer.nonce() : Epoch.NO_NONCE);
-            packet.varint(own.durableWrites());
+            packet.varint(own.durableWrites() << 1 | (hasServed ? 1 : 0));
         }
     }
 
@@ -116,7 +117,9 @@ public final class Epochs implements Peers.Header {
             return new Origin(self, address, own.epoch().nonce(), own.epoch().nonce());
         }
         Origin origin = new Origin(node, address, packet.i64(), packet.i64());
-        long writes = packet.varint();
+        long writesAndFlag = packet.varint();
+        long writes = writesAndFlag >>> 1;
+        boolean senderHasServed = (writesAndFlag & 1) != 0;
         KnownPeer peer = contacts.of(node);
         if (origin.receiverNonce == own.epoch().nonce()) {
             verdicts.onAccepted(peer, origin);
@@ -124,6 +127,9 @@ public final class Epochs implements Peers.Header {
         if (peer.history != null && peer.nonce() == origin.senderNonce) {
             peer.writes = Math.max(peer.writes, writes);
             tellClientsOf(peer, peer.history, writes);
+            if (senderHasServed) {
+                verifier.onServed(peer);
+            }
             peers.heardFrom(node, address);
         } else if (peers.addressOf(node) == null || (peer.history == null && address.equals(peers.addressOf(node)))) {
             peers.heardFrom(node, address);
@@ -144,8 +150,20 @@ public final class Epochs implements Peers.Header {
         progress.onHeard(peer.id);
     }
 
-    /** Whether the two processes have accepted each other. If not, they set about it. */
+    /** Whether this node's replicas may hear the sender. If not, it sets about that. */
     public boolean admits(Origin origin) {
+        if (origin.peer == self) {
+            return true;
+        } else if (!admitsGossip(origin)) {
+            return false;
+        }
+        KnownPeer peer = contacts.of(origin.peer);
+        verifier.record(peer);
+        return peer.isRecordDurable;
+    }
+
+    /** Whether the two processes have accepted each other. If not, they set about it. */
+    public boolean admitsGossip(Origin origin) {
         if (origin.peer == self) {
             return true;
         }
@@ -180,7 +198,7 @@ public final class Epochs implements Peers.Header {
                     peer.upheldUsAt = Math.max(peer.upheldUsAt, claim.query().clusterTime());
                 }
             }
-            case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin);
+            case Refusal refusal when refusal.claimant() == nonce -> verdicts.onRefused(peer, origin, refusal);
             case InUse inUse when inUse.claimant() == nonce -> verdicts.onInUse(peer, origin, inUse, rank());
             case RejoinRequest request -> rejoin.onRequest(peer, origin, request);
             case RejoinVote vote
@@ -226,6 +244,7 @@ public final class Epochs implements Peers.Header {
 
     /** Comes first in each turn. */
     public void noticeSync() {
+        hasServed = hasServed || replicas.isAnyServing();
         if (own.isDurable()) {
             if (own.durableWrites() != ownWritesTold) {
                 ownWritesTold = own.durableWrites();

@@ -31,8 +31,12 @@ sealed interface Handshake {
             List<Watermark> ofAsker)
             implements Handshake {}
 
-    /** The claimant's folder lacks writes that the sender knows of, so the sender will not accept it as it is. */
-    record Refusal(long claimant) implements Handshake {}
+    /**
+     * The claimant's folder lacks writes that the sender knows of, so the sender will not accept it as it is.
+     *
+     * @param hasSuccessor whether it lacks a whole run that has served
+     */
+    record Refusal(long claimant, boolean hasSuccessor) implements Handshake {}
 
     /** The sender has been refused, and asks these groups whether it may start over. The time is by its clock. */
     record RejoinRequest(long askedAt, long mapVersion, List<Integer> groups) implements Handshake {}
@@ -69,7 +73,7 @@ sealed interface Handshake {
                 claim.rank.write(out).bool(claim.isServing).varint(claim.upheldAt);
                 Watermark.writeAll(claim.upgrade.write(out), claim.ofAsker);
             }
-            case Refusal refusal -> out.u8(2).i64(refusal.claimant);
+            case Refusal refusal -> out.u8(2).i64(refusal.claimant).bool(refusal.hasSuccessor);
             case InUse inUse ->
                 inUse.incumbent.write(out.u8(3).i64(inUse.claimant)).text(inUse.address);
             case Search search -> out.u8(4).varint(search.node);
@@ -113,7 +117,7 @@ sealed interface Handshake {
                         in.varint(),
                         Upgrade.read(in),
                         Watermark.readAll(in));
-            case 2 -> new Refusal(in.i64());
+            case 2 -> new Refusal(in.i64(), in.bool());
             case 3 -> new InUse(in.i64(), Rank.read(in), in.text());
             case 4 -> new Search(in.natural());
             case 5 -> new Sighting(in.natural(), in.text());

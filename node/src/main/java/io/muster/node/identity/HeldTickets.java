@@ -48,6 +48,10 @@ final class HeldTickets {
         }
     }
 
+    boolean holdsOneOf(KnownPeer owner) {
+        return byOwner.containsKey(owner.id);
+    }
+
     /** Comes just before the write that accepts this history, in the same flush. */
     void onAccepting(KnownPeer owner, DiskHistory history) {
         Watermark ticket = byOwner.get(owner.id);

@@ -17,6 +17,14 @@ final class KnownPeer {
     long acceptingWrite;
     boolean accepted;
 
+    /** Whether its epoch is among the watermarks. A bystander accepts a process that has yet to serve without that. */
+    boolean isRecorded;
+
+    boolean isRecordDurable;
+
+    /** Whether it has said that it has had a primary, or been one. A stray copy never has. */
+    boolean hasServed;
+
     /** Progress that it has reported, and that is not yet among its watermarks. */
     long writes;
 
@@ -43,6 +51,9 @@ final class KnownPeer {
 
     @Nullable
     String refusalFrom;
+
+    /** Whether it refuses this folder for lacking a whole run that has served. */
+    boolean knowsOfSuccessor;
 
     long queriedAt;
 

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 /**
  * Judges processes that claim to be a peer. One is accepted only if its folder answers for every watermark of that peer,
  * and only once its own epoch is durably among them. So a process that has been passed over is never accepted again.
+ *
+ * <p>A bystander cannot tell a stray copy from the true folder, and recording the one would condemn the other. So it records
+ * a process only once that has served, or before its own replicas hear from it.
  */
 final class PeerVerifier {
     private static final long PROBE_EVERY_MILLIS = 100;
@@ -24,6 +27,9 @@ final class PeerVerifier {
 
     /** Far more than nodes' cluster times differ by. */
     private static final long CLOCK_SLACK_MILLIS = 1000;
+
+    private static final long ASK_UNRECORDED_EVERY_MILLIS = 500;
+    private static final long ASK_UNRECORDED_FOR_MILLIS = 5000;
 
     private final int self;
     private final Store store;
@@ -67,6 +73,7 @@ final class PeerVerifier {
             peer.rank = askedAt >= peer.aliveAt ? claim.rank() : peer.rank;
             peer.aliveAt = Math.max(peer.aliveAt, askedAt);
             peer.upheldAt = Math.max(peer.upheldAt, claim.upheldAt());
+            recordIfItMatters(peer, claim);
             return;
         }
         List<Watermark> known = watermarksOf(peer);
@@ -75,7 +82,10 @@ final class PeerVerifier {
         }
         boolean isCurrent = isCurrent(peer, claim, known);
         if (!isCurrent) {
-            contacts.send(peer, address, new Refusal(history.current().nonce()));
+            contacts.send(
+                    peer,
+                    address,
+                    new Refusal(history.current().nonce(), watermarks.lacksRunThatServed(peer.id, history)));
         }
         // A start-over has had its vote, in which a majority heard no other process.
         boolean isInPlace = address.equals(contacts.addressOf(peer))
@@ -92,6 +102,37 @@ final class PeerVerifier {
             accept(peer, address, history, askedAt);
             peer.rank = claim.rank();
             peer.upheldAt = claim.upheldAt();
+            recordIfItMatters(peer, claim);
+        }
+    }
+
+    /** The accepted process says that it has served. */
+    void onServed(KnownPeer peer) {
+        if (!peer.hasServed && peer.history != null) {
+            peer.hasServed = true;
+            record(peer);
+            watermarks.onServed(peer.id, peer.history.current());
+        }
+    }
+
+    /** From now on, only the accepted process and those that follow it on its folder can speak for the peer. */
+    void record(KnownPeer peer) {
+        if (!peer.isRecorded && peer.history != null) {
+            peer.isRecorded = true;
+            tickets.onAccepting(peer, peer.history);
+            peer.acceptingWrite = watermarks.replace(peer.id, peer.history, clock.clusterTime());
+            awaitsDisk = true;
+        }
+    }
+
+    private void recordIfItMatters(KnownPeer peer, Claim claim) {
+        if (claim.isServing()) {
+            onServed(peer);
+        } else if (!peer.isRecorded
+                && (claim.holdsNothing()
+                        || tickets.holdsOneOf(peer)
+                        || replicas.partners().contains(peer.id))) {
+            record(peer);
         }
     }
 
@@ -140,6 +181,8 @@ final class PeerVerifier {
         if (peer.history == null || !(peer.history.covers(watermark) || isOvertaken(seenAt, peer.upheldAt))) {
             dismiss(peer);
             watermarks.add(peer.id, watermark, seenAt);
+        } else {
+            record(peer); // Its epoch stands in for that watermark.
         }
     }
 
@@ -154,9 +197,10 @@ final class PeerVerifier {
         }
         awaitsDisk = false;
         for (KnownPeer peer : contacts.all()) {
+            peer.isRecordDurable = peer.isRecorded && store.synced() >= peer.acceptingWrite;
+            awaitsDisk |= peer.isRecorded && !peer.isRecordDurable;
             if (peer.history != null && !peer.accepted) {
-                peer.accepted = store.synced() >= peer.acceptingWrite;
-                awaitsDisk |= !peer.accepted;
+                peer.accepted = peer.isRecordDurable || !peer.isRecorded;
                 if (peer.accepted) {
                     peers.flush(); // What is gathered so far names the epoch before.
                     contacts.query(peer, contacts.addressOf(peer));
@@ -171,6 +215,12 @@ final class PeerVerifier {
             noteProgress(peer);
             if (peer.history != null && peer.history.current().number() < firstEpochOf(peer)) {
                 dismiss(peer);
+            }
+            if (peer.accepted
+                    && !peer.isRecorded
+                    && now - peer.queriedAt >= ASK_UNRECORDED_EVERY_MILLIS
+                    && now - peer.aliveAt < ASK_UNRECORDED_FOR_MILLIS) {
+                contacts.query(peer, contacts.addressOf(peer)); // It may have no other reason to say that it serves.
             }
             Challenge challenge = peer.challenge;
             if (challenge != null && now - challenge.lastClaimAt > VACANCY_MILLIS) {
@@ -202,11 +252,9 @@ final class PeerVerifier {
 
     private void accept(KnownPeer peer, String address, DiskHistory history, long askedAt) {
         dismiss(peer);
-        tickets.onAccepting(peer, history);
         peer.history = history;
         peer.writesTold = 0;
         peer.aliveAt = askedAt;
-        peer.acceptingWrite = watermarks.replace(peer.id, history.current(), clock.clusterTime());
         if (peer.challenge != null && peer.challenge.address.equals(address)) {
             peer.challenge = null;
         }
@@ -218,14 +266,15 @@ final class PeerVerifier {
         if (peer.history != null) {
             noteProgress(peer);
             peer.history = null;
-            peer.accepted = false;
+            peer.accepted = peer.isRecorded = peer.isRecordDurable = peer.hasServed = false;
+            peer.writes = 0;
             peer.rank = null;
             replicas.onPeerReplaced(peer.id);
         }
     }
 
     private void noteProgress(KnownPeer peer) {
-        if (peer.history != null && peer.writes > 0) {
+        if (peer.history != null && peer.isRecorded && peer.writes > 0) {
             watermarks.add(peer.id, new Watermark(peer.history.current(), peer.writes), clock.clusterTime());
             peer.writes = 0;
         }

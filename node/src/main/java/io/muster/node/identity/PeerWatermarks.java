@@ -16,11 +16,13 @@ import java.util.function.IntPredicate;
 final class PeerWatermarks {
     private static final int KEY = -102;
     private static final int TIMES_KEY = -108;
+    private static final int SERVED_KEY = -110;
     private static final long PROGRESS_SAVE_MILLIS = 1000;
 
     private final Store store;
     private final Map<Integer, List<Watermark>> byNode;
     private final Map<Integer, Long> seenAt = new TreeMap<>();
+    private final Map<Integer, Epoch> lastToServe = new TreeMap<>();
     private long savedTicket;
     private long nextProgressSaveAt;
     private boolean hasUnsavedProgress;
@@ -30,6 +32,9 @@ final class PeerWatermarks {
         byNode = savedIn(contents.records());
         for (var in = new ByteReader(contents.records().getOrDefault(TIMES_KEY, new byte[0])); in.hasMore(); ) {
             seenAt.put(in.natural(), in.varint());
+        }
+        for (var in = new ByteReader(contents.records().getOrDefault(SERVED_KEY, new byte[0])); in.hasMore(); ) {
+            lastToServe.put(in.natural(), Epoch.read(in));
         }
     }
 
@@ -49,8 +54,23 @@ final class PeerWatermarks {
         return seenAt.getOrDefault(node, 0L);
     }
 
+    void onServed(int node, Epoch epoch) {
+        if (!epoch.equals(lastToServe.put(node, epoch))) {
+            save();
+        }
+    }
+
+    boolean lacksRunThatServed(int node, DiskHistory history) {
+        Epoch served = lastToServe.get(node);
+        return served != null && !history.covers(new Watermark(served, 0));
+    }
+
     /** The node's present epoch answers for all earlier ones. Returns the store's ticket for that being durable. */
-    long replace(int node, Epoch epoch, long clusterTime) {
+    long replace(int node, DiskHistory history, long clusterTime) {
+        Epoch epoch = history.current();
+        if (lacksRunThatServed(node, history)) {
+            lastToServe.remove(node);
+        }
         seenAt.merge(node, clusterTime, Math::max);
         List<Watermark> same =
                 of(node).stream().filter(known -> known.epoch().equals(epoch)).toList();
@@ -82,6 +102,7 @@ final class PeerWatermarks {
         if (hasUnsavedProgress && hasWrittenSince && now >= nextProgressSaveAt) {
             nextProgressSaveAt = now + PROGRESS_SAVE_MILLIS;
             byNode.keySet().removeIf(isGoneForGood::test);
+            lastToServe.keySet().removeIf(isGoneForGood::test);
             save();
         }
     }
@@ -93,6 +114,9 @@ final class PeerWatermarks {
         ByteWriter times = new ByteWriter();
         byNode.keySet().forEach(node -> times.varint(node).varint(seenAt(node)));
         store.saveRecord(TIMES_KEY, times.toArray());
+        ByteWriter served = new ByteWriter();
+        lastToServe.forEach((node, epoch) -> epoch.write(served.varint(node)));
+        store.saveRecord(SERVED_KEY, served.toArray());
         savedTicket = store.written();
         hasUnsavedProgress = false;
     }

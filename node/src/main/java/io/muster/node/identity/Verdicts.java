@@ -3,6 +3,7 @@ package io.muster.node.identity;
 import io.muster.node.env.NodeClock;
 import io.muster.node.identity.Epochs.Origin;
 import io.muster.node.identity.Handshake.InUse;
+import io.muster.node.identity.Handshake.Refusal;
 import io.muster.placement.map.ClusterMap;
 import io.muster.placement.map.Member;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class Verdicts {
         }
     }
 
-    void onRefused(KnownPeer peer, Origin origin) {
+    void onRefused(KnownPeer peer, Origin origin, Refusal refusal) {
         if (isFromStray(peer, origin)) {
             return;
         }
@@ -83,6 +84,7 @@ final class Verdicts {
         }
         peer.refusalBy = origin.senderNonce();
         peer.refusalFrom = origin.address();
+        peer.knowsOfSuccessor = refusal.hasSuccessor();
         publish();
     }
 
@@ -163,7 +165,7 @@ final class Verdicts {
         Set<Integer> partners = refusers.isEmpty() ? Set.of() : replicas.partners();
         replicas.useEvidence(new FolderEvidence(
                 !refusers.isEmpty(),
-                refusers.stream().anyMatch(peer -> partners.contains(peer.id)),
+                refusers.stream().anyMatch(peer -> peer.knowsOfSuccessor || partners.contains(peer.id)),
                 hasRunBefore && clock.now() - startedAt < LISTENING_MILLIS,
                 files.isCopy(),
                 hasRunBefore && files.wasRecorded()));

@@ -2,6 +2,7 @@ package io.muster.simulation.scenario;
 
 import static io.muster.simulation.cluster.SimulatedNetwork.around;
 import static io.muster.simulation.cluster.SimulatedNetwork.between;
+import static io.muster.simulation.kernel.Nanos.MINUTE;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fourth node, which shares no group with the others, has accepted a folder that was left behind. */
 class BystanderStoriesTest extends Story {
@@ -49,6 +51,27 @@ class BystanderStoriesTest extends Story {
         Machine moved = letTheBystanderMeetOnlyTheOldFolder();
 
         rebootBesideAnOldDiskAndMeetTheBystander(moved);
+    }
+
+    /** Seeds 110000171 and 110006978. With C dead, the true folder is never upheld by all its partners. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBystanderThatMetAStrayCanTakeADeadNodesPlace(boolean bystanderRestarts) {
+        add(3);
+        Machine moved = moveOutOfTheBystandersReach();
+        c.crash();
+        letTheBystanderMeetTheOldFolder();
+        if (bystanderRestarts) {
+            restart(bystander);
+        }
+        strangers.heal();
+        cluster.operator().drain(c);
+
+        within(MINUTE, () -> replicaOn(moved).lost() || !replicaOn(a).voters().contains(c.id()));
+        world.runFor(5 * SECOND);
+
+        assertThat(replicaOn(moved).lost()).isFalse();
+        assertReturns(clientOnlyOf(bystander).call(GET), 3);
     }
 
     /** Seed 61058693. */
@@ -86,7 +109,6 @@ class BystanderStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("A trusted node does not stop for a bystander, which may only have met a stray copy")
     void anOriginalThatWakesAndIsRefusedOnlyByTheBystanderServesNothing() {
         c.crash();
         add(1);
@@ -113,17 +135,26 @@ class BystanderStoriesTest extends Story {
     }
 
     private Machine letTheBystanderMeetOnlyTheOldFolder() {
+        Machine moved = moveOutOfTheBystandersReach();
+        letTheBystanderMeetTheOldFolder();
+        return moved;
+    }
+
+    private Machine moveOutOfTheBystandersReach() {
         b.abandon();
         Machine moved = cluster.copyToNewMachine(b);
         strangers = network.drop(between(bystander, moved));
         moved.start();
         untilHealthy();
+        return moved;
+    }
+
+    private void letTheBystanderMeetTheOldFolder() {
         Cut alone = network.drop(around(b, bystander));
         b.comeOutOfRetirement();
         world.runFor(4 * SECOND);
         b.abandon();
         alone.heal();
-        return moved;
     }
 
     /** One disk is old and one node has rebooted, which a truthful operator can mend. */
