@@ -11,4 +11,9 @@ By the code, the same holds for a thread that was no party of round 0 at all, wh
 
 **38ae9627 has it too** (the script fails there, in Python). So it is what remains of the shared-client bug of table 2, and no regression.
 
-**Found by** the independent test of the fixes for wrong answers. It is open: no fix has been tried, and it has no test yet.
+**Found by** the independent test of the fixes for wrong answers.
+
+**Fix.** No other thread gets a given-up arrival. An `arrive` shows its thread to be another party, and counts as a pass.
+[The rule](../anonymous-parties.md) has the proof and the cost.
+
+**Tests.** `SharedBarrierTest`, `GeneratedPartiesTest` and `test_generated_parties.py`.

@@ -9,9 +9,11 @@ just as docs/python-client.md says. One passes its round 13 with the number 12, 
 `give_up` puts its served call in the ledger, and `left` makes a *new* company ("Its caller has given up after its release"), with no `parties` and
 `releases == 0`. B's wait for the next round passes both guards in `choose`, and takes A's release. gevent's timeouts and signals should reach the same branch (not tried).
 
-**Fix, perhaps.** Keep the company until every released caller has collected its result, or carry the parties and a release count on the call.
-
-
 **38ae9627 has it too** (the script fails there, in Python). So it is what remains of the shared-client bug of table 2, and no regression.
 
-**Found by** the independent test of the fixes for wrong answers. It is open: no fix has been tried, and it has no test yet.
+**Found by** the independent test of the fixes for wrong answers.
+
+**Fix.** An arrival keeps its caller, also when it is given up after its release, and no other gets it.
+[The rule](../anonymous-parties.md) has the proof and the cost.
+
+**Tests.** `test_generated_parties.py`.

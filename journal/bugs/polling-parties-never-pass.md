@@ -11,4 +11,9 @@ Python forgets the company after each round, so there it can happen in any round
 
 **38ae9627 has it too** (the script fails there, in Python). So it is what remains of the shared-client bug of table 2, and no regression.
 
-**Found by** the independent test of the fixes for wrong answers. It is open: no fix has been tried, and it has no test yet.
+**Found by** the independent test of the fixes for wrong answers.
+
+**Fix.** The second thread's wait is held until the first repeats, and is then counted. If it ends before that, it is refused with advice.
+[The rule](../anonymous-parties.md) has the proof and the cost.
+
+**Tests.** `SharedBarrierTest` and `test_given_up_waits.py`.

@@ -14,6 +14,8 @@ caller may take one over only if nobody on this client has been released since i
 **Cost.** Parties that share a client and repeat their waits from ever new threads or tasks get a `RuntimeError`, and need named arrivals.
 A pool that runs several parties on the same threads in turn cannot be told from one party for each thread.
 
+**Later.** This fix had holes, and [one rule](../anonymous-parties.md) has replaced it.
+
 **Tests.** The first four of `test_given_up_waits.py`.
 
 **Case.** `siblings/python-shared-client-passes-barrier-early`.

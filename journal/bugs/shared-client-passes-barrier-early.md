@@ -16,6 +16,8 @@ made anew for each call. Always taking over is safe within a round, but parties 
 **Cost.** Parties that share a client through futures may be refused. Several parties that block in a pool, and change threads between
 tries, still cannot be told apart.
 
+**Later.** This fix had holes, and [one rule](../anonymous-parties.md) has replaced it.
+
 **Tests.** `SharedBarrierTest`.
 
 **Case.** `java/shared-client-passes-barrier-early`.

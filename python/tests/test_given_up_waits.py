@@ -17,18 +17,23 @@ def give_up(wait):
         wait()
 
 
+def on_new_thread(call):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(call).result()
+
+
 def test_a_release_goes_to_the_thread_whose_arrival_earned_it(run, client):
     barrier, hasty = client.barrier("b", 3), client.with_deadline(0.3).barrier("b", 3)
     with muster.Client(namespace=run) as other, ThreadPoolExecutor(1) as bob:
-        first = bob.submit(barrier.wait)
+        bobs_rounds = bob.submit(lambda: [barrier.wait(), barrier.wait()])
         eventually(lambda: barrier.status()["waiting"] == 1)
         give_up(hasty.wait)
-        assert other.barrier("b", 3).wait() == first.result() == 0
-        second = bob.submit(barrier.wait)
+        assert other.barrier("b", 3).wait() == 0
         eventually(lambda: barrier.status()["waiting"] == 1)
         assert barrier.wait() == 0
         other.barrier("b", 3).arrive()
-        assert barrier.wait() == second.result() == 1
+        assert barrier.wait() == 1
+        assert bobs_rounds.result() == [0, 1]
 
 
 def test_a_release_goes_to_the_task_whose_arrival_earned_it(run, client):
@@ -58,28 +63,40 @@ def test_a_release_goes_to_the_task_whose_arrival_earned_it(run, client):
     asyncio.run(two_parties())
 
 
-def on_new_thread(call):
-    with ThreadPoolExecutor(1) as pool:
-        return pool.submit(call).result()
+def test_a_task_that_cancels_its_wait_and_repeats_it_at_once_arrives_once(run, client):
+    async def lone_party():
+        async with muster.AsyncClient(namespace=run) as own:
+            barrier = own.barrier("b", 2)
+            first = asyncio.ensure_future(asyncio.wait_for(barrier.wait(), 60))
+            while (await barrier.status())["waiting"] != 1:
+                await asyncio.sleep(0.002)
+            first.cancel()
+            with fails_with(DidNotHappenError, Status.WAIT_LIMIT):
+                await barrier.wait(limit=0.01)
+
+    asyncio.run(lone_party())
 
 
-def test_a_lone_party_may_repeat_its_wait_on_another_thread(client):
+def test_a_pools_next_job_is_not_taken_for_the_party_that_gave_up_on_its_thread(client):
+    barrier, hasty = client.barrier("b", 2), client.with_deadline(0.1).barrier("b", 2)
     client.ready()
-    on_new_thread(lambda: give_up(client.with_deadline(0.1).barrier("b", 2).wait))
-    client.barrier("b", 2).arrive()
-    assert on_new_thread(client.barrier("b", 2).wait) == 0
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(give_up, hasty.wait).result()
+        with pytest.raises(RuntimeError, match="name the parties"):
+            pool.submit(hasty.wait).result()
+    eventually(lambda: barrier.status()["waiting"] == 1)
 
 
 def test_a_wait_that_could_be_either_partys_is_refused(run, client):
-    barrier = client.barrier("b", 3)
+    barrier, hasty = client.barrier("b", 3), client.with_deadline(0.3).barrier("b", 3)
     with ThreadPoolExecutor(1) as bob:
         first = bob.submit(barrier.wait)
         eventually(lambda: barrier.status()["waiting"] == 1)
-        give_up(client.with_deadline(0.3).barrier("b", 3).wait)
-        barrier.arrive()
+        give_up(hasty.wait)
+        on_new_thread(barrier.arrive)
         assert first.result() == 0
     with pytest.raises(RuntimeError, match="cannot tell whose"):
-        on_new_thread(barrier.wait)
+        on_new_thread(hasty.wait)
     assert barrier.wait() == 0
 
 

@@ -10,6 +10,7 @@ from .._errors import FIRST_UNKNOWN, Status
 from .._typing import Any, Literal
 from .._wire import frames
 from .._wire.primitives import varint
+from .barrier_history import Arrival
 from .effect import is_deployed, takes
 from .progress import ChainProgress
 from .request import WAITS, Identity, Part, Request
@@ -90,9 +91,10 @@ class Call:
     #: Whether its copies now end its wait, as its limit would. An earlier copy's later limit is overruled at `ends_at`.
     is_ending = False
     ends_at = NEVER
-    #: Of an anonymous arrival: whose it is, if that is known, and how many of this client's had been released before.
-    party: object = None
-    releases_before = 0
+    #: Set if it is an anonymous wait at a barrier, or an `arrive`, under a generated id.
+    arrival: Arrival | None = None
+    #: Set while it is held as it may repeat another caller's arrival: when it is refused.
+    held_until = NEVER
     #: The `Survey` for which it asks one group.
     survey: Any = None
     #: The call that gives back what it took.
@@ -178,9 +180,6 @@ class Call:
 
     def is_named(self) -> bool:
         return self.identity in ("program order", "explicit")
-
-    def is_anonymous_arrival(self) -> bool:
-        return self.effect == "arrival" and self.identity == "generated"
 
     def is_repeatable(self) -> bool:
         """Whether making it twice is the same as making it once."""
@@ -370,6 +369,7 @@ class Calls:
                 deadline = request.deadline
                 if deadline < self.patient_until and request.options.deadline is None:
                     deadline = self.patient_until
+                deadline = min(deadline, call.held_until)
                 if now >= deadline:
                     overdue.append(request)
                 else:

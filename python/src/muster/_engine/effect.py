@@ -5,13 +5,15 @@ from __future__ import annotations
 from .._typing import Literal
 from .._wire.primitives import Reader
 
-#: A "watch" waits, and changes nothing. A "named arrival" counts once however often it is made.
+#: A "watch" waits, and changes nothing. An "arrive" does not wait. A "named arrival" counts once however often made.
 MethodEffect = Literal[
-    "change", "read", "watch", "arrival", "named arrival", "poll", "acquire", "renew", "release", "delete"
+    "change", "read", "watch", "arrive", "arrival", "named arrival", "poll", "acquire", "renew", "release", "delete"
 ]
 
 #: These must be possible wherever a client stands in its program.
 ON_LEASE = ("renew", "release")
+#: For these it matters who is calling.
+BY_PARTY = ("arrive", "arrival")
 
 _READS = {
     "counter": ["get"],
@@ -30,6 +32,7 @@ _EFFECTS: dict[tuple[str, str], MethodEffect] = {
     ("latch", "await"): "watch",
     ("barrier", "await-round"): "watch",
     ("barrier", "await"): "arrival",
+    ("barrier", "arrive"): "arrive",
     ("tasks", "await"): "watch",
     ("tasks", "claim"): "watch",
     ("tasks", "stage"): "named arrival",

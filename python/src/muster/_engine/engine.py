@@ -190,9 +190,10 @@ class Engine:
             return
         if now >= self.due:
             home.tick(now - self.due > _LATE, now)
+        self.tracker.arrivals.release_held()
         if now >= calls.due:
             for overdue in calls.review(now):
-                self.tracker.fail(overdue, f"the deadline passed ({home.describe()})")
+                self.tracker.expire(overdue, f"the deadline passed ({home.describe()})")
         due = home.maintain(bool(calls.by_request_id), now)
         channel = home.current
         if channel is not self._sending_on:

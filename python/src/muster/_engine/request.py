@@ -60,8 +60,8 @@ class Request(Generic[T]):
     progress: ChainProgress | None = None
     #: Set if it does not follow from the client and the options.
     identity: Identity | None = None
-    #: Of an anonymous arrival: the thread or task that made it.
-    party: object = None
+    #: Of an arrival: the thread or task that made it.
+    caller: object = None
     deadline = NEVER
     wait_limit_at = NEVER
     done = False

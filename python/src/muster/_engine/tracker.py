@@ -6,10 +6,10 @@ from .._errors import FIRST_UNKNOWN, DidNotHappenError, MusterError, OutcomeUnkn
 from .._typing import Any
 from .._wire.frames import Result
 from . import confirmation, outcomes
-from .arrivals import Arrivals
+from .arrivals import Arrivals, refusal_of
 from .calls import Call, Calls
 from .closing import Closing
-from .effect import ON_LEASE
+from .effect import BY_PARTY, ON_LEASE
 from .ledger import Ledger
 from .program import ProgramOrder
 from .request import WAITS, Identity, Request
@@ -34,7 +34,7 @@ class RequestTracker:
         self.is_dropped = False
         self._default_deadline = USUAL_DEADLINE if settings.deadline is None else settings.deadline
         self._calls = calls
-        self._arrivals = Arrivals(self.ledger)
+        self.arrivals = Arrivals(calls, self.ledger)
         self.closing = Closing(calls, self.ledger, self._default_deadline)
 
     def begin(self, request: Request[Any], now: float) -> None:
@@ -43,7 +43,11 @@ class RequestTracker:
         try:
             identity = self._identity_of(request)
             resumable = identity == "generated" and (request.kind in WAITS or request.effect == "poll")
-            call = (self._resume(request) if resumable and self.ledger else None) or self._start(request, identity)
+            call = self._resume(request) if resumable and self.ledger else None
+            if call is None:
+                call = self._start(request, identity)
+                if identity == "generated" and request.effect in BY_PARTY:
+                    self.arrivals.begun(call, request, now)
         except (MusterError, RuntimeError, ValueError) as error:
             self.finish(request, None, error)
             return
@@ -102,11 +106,13 @@ class RequestTracker:
             self.ledger.doubt(call)
         call.was_given_up = True
         self.drop_question(call)
+        if call.arrival is not None:
+            self.arrivals.gave_up(call, call.arrival)
         self.ledger.keep(call)
+        if call not in self.ledger:
+            self.arrivals.ended(call, None)
         request.call = None
         call.request = None
-        if call.is_anonymous_arrival():
-            self._arrivals.left(call)
         if call.stage == "over":
             if call.identity == "program order":
                 self.program.must_repeat(call)
@@ -116,6 +122,15 @@ class RequestTracker:
     def take_back(self, request: Request[Any], why: str) -> None:
         """For a caller that may never come for what its request holds, but may also come late."""
         if isinstance(request.call, Call) and request.call.may_hold():
+            self.fail(request, why)
+
+    def expire(self, request: Request[Any], why: str) -> None:
+        """Fails a request that is overdue."""
+        call = request.call
+        if isinstance(call, Call) and call.held_until != NEVER:
+            self.give_up(request)
+            self.finish(request, None, refusal_of(call))
+        else:
             self.fail(request, why)
 
     def fail(self, request: Request[Any], why: str) -> None:
@@ -174,13 +189,11 @@ class RequestTracker:
         deletion, call.deleted_by = call.deleted_by, None
         if deletion is not None:
             self._release(deletion)
-        if call.is_anonymous_arrival():
-            self._arrivals.begun(call, request.party)
 
     def _must_wait(self, call: Call) -> bool:
         if call.effect == "delete" and any(kept.result is None for kept in self.ledger.deleted_by(call)):
             return True
-        return bool(call.prerequisites)
+        return bool(call.prerequisites) or call.held_until != NEVER
 
     def _release(self, call: Call) -> None:
         if not self._must_wait(call):
@@ -276,16 +289,16 @@ class RequestTracker:
         call.result = result
         request = call.request
         if request is not None:
+            self.arrivals.ended(call, result)
             self._tell(request, call, result)
             call.request = None
         elif call in self.ledger:
             if call.asked_for is not None and result.status in confirmation.NOT_HELD:
                 self.ledger.lease_is_not_held(call.asked_for)
             self.ledger.keep(call)
+            self.arrivals.answered_late(call)
         if call.deleted_by is not None:
             self._release(call.deleted_by)
-        if call.is_anonymous_arrival():
-            self._arrivals.left(call, released=request is not None and not result.status)
         if call.stage != "over":
             self._end(call, result)
 
@@ -304,6 +317,7 @@ class RequestTracker:
             self.ledger.settled(call)
         if call.effect == "delete" and error is None:
             for kept in self.ledger.deleted_by(call):
+                self.arrivals.ended(kept, None)
                 self.ledger.remove(kept)
         self.finish(request, None if error else result.value, error)
 
@@ -329,7 +343,7 @@ class RequestTracker:
 
     def _resume(self, request: Request[Any]) -> Call | None:
         given_up = self.ledger.equal_to(request.operation)
-        call = self._arrivals.choose(request) if request.effect == "arrival" else next(given_up, None)
+        call = self.arrivals.repeated_by(request) if request.effect == "arrival" else next(given_up, None)
         if call is not None and call.is_repeatable():  # Its answer may be on its way from before this request.
             self.ledger.remove(call)
             self.discard(call)

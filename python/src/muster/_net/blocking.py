@@ -6,6 +6,7 @@ import socket
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 from time import monotonic
 
+from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._typing import TYPE_CHECKING, Any
@@ -49,8 +50,6 @@ class BlockingDriver(Driver):
     def __init__(self, engine: Engine, tls: ssl.SSLContext | None) -> None:
         super().__init__(engine, tls)
         self._by_thread: dict[int, _Waiter] = {}
-        #: Unlike a thread's number, what is in here never passes to another.
-        self._of_thread = threading.local()
         self._leader: _Waiter | None = None
         self._followers: dict[Request[Any], threading.Lock] = {}
         #: None if it must be made anew.
@@ -62,8 +61,8 @@ class BlockingDriver(Driver):
     def run(self, request: Request[Any]) -> Any:
         if self._interrupted_waiter() is not None:
             raise RuntimeError(REENTERED)
-        if request.effect == "arrival":
-            request.party = vars(self._of_thread).setdefault("party", object())
+        if request.effect in BY_PARTY:
+            request.caller = self._threads.current()
         return self._run(request)
 
     def close(self) -> None:

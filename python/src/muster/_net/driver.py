@@ -12,6 +12,7 @@ from .._engine.engine import STAMP_LIFE
 from .._errors import MusterError
 from .._typing import TYPE_CHECKING, Any, Callable, Protocol
 from . import names
+from .callers import ThreadCallers
 from .link import Link
 from .turns import Turns
 
@@ -48,6 +49,7 @@ class Driver(ABC):
         #: Each request, until it has been given up or its caller has taken the outcome. Only the latter needs no turn.
         self._callers: dict[Request[Any], Caller] = {}
         self._callers_to_check = 0
+        self._threads = ThreadCallers()
         self._links: dict[Channel, Link] = {}
         #: For channels to names, until each has its link.
         self._races: dict[Channel, Race] = {}

@@ -6,6 +6,7 @@ import asyncio
 import contextlib
 from time import monotonic
 
+from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
 from .._typing import TYPE_CHECKING, Any, Callable, cast
@@ -21,6 +22,9 @@ if TYPE_CHECKING:
 #: An exception can swallow any one callback. So while there is work, two spare turns are booked this often.
 _SPARE_TURN_EVERY = 1.0
 _TURN_AFTER_EXCEPTION = 0.01
+#: A wait that has been cancelled must get to give up before it is repeated, or its party would arrive twice. That takes
+#: a step of the loop, and before Python 3.12 another for a `wait_for`.
+_STEPS_OF_CANCELLATION = 2
 
 
 class _Awaiter:
@@ -46,8 +50,8 @@ class AsyncioDriver(Driver):
         self._closes_unwatched = False
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
-        if request.effect == "arrival" and _running_loop() is not None:
-            request.party = asyncio.current_task()  # Before `wait_for` can hand the coroutine to a task of its own.
+        if request.effect in BY_PARTY:  # Before `wait_for` can hand the coroutine to a task of its own.
+            request.caller = (_running_loop() and asyncio.current_task()) or self._threads.current()
         awaiter = _Awaiter()
         awaiter.coroutine = self._run(request, awaiter)
         return awaiter.coroutine
@@ -87,6 +91,9 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
+        if request.effect == "arrival" and self._callers:
+            for _ in range(_STEPS_OF_CANCELLATION):
+                await asyncio.sleep(0)
         awaiter.answered = loop.create_future()
         try:
             self._turns.take(self._submit, request, awaiter, loop)

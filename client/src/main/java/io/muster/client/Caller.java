@@ -78,7 +78,6 @@ record Caller(Engine engine, CallOptions options, @Nullable ChainBuilder chain, 
     <T> T block(Supplier<CompletableFuture<T>> call) {
         checkMayBlock();
         Request<T> request = (Request<T>) call.get();
-        request.blockThread();
         awaitOrGiveUp(request, request);
         try {
             return request.join();

@@ -189,6 +189,13 @@ final class ScriptedCluster implements Environment {
         return received.remove();
     }
 
+    List<Received> takeAll() {
+        run(0);
+        List<Received> all = List.copyOf(received);
+        received.clear();
+        return all;
+    }
+
     void assertNothingSent() {
         run(0);
         assertThat(received).isEmpty();

@@ -1,14 +1,15 @@
 package io.muster.client;
 
+import static io.muster.client.OwnThread.on;
 import static io.muster.client.ScriptedCluster.threeNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.ScriptedCluster.Received;
+import io.muster.protocol.Status;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
@@ -17,69 +18,137 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Anonymous parties that share a client. Only one thread runs at a time. */
 class SharedBarrierTest {
+    private static final String AWAIT = "barrier step await [3]";
+
     private final ScriptedCluster cluster = new ScriptedCluster();
-    private final Barrier step =
-            threeNodes().build(cluster).withDeadline(Duration.ofSeconds(2)).barrier("step", 3);
-    private final List<ExecutorService> threads = new ArrayList<>();
+    private final Muster muster = threeNodes().build(cluster);
+    private final Barrier step = muster.withDeadline(Duration.ofSeconds(2)).barrier("step", 3);
+    private final OwnThread ada = new OwnThread();
+    private final OwnThread bob = new OwnThread();
+    private final ExecutorService pool = Executors.newSingleThreadExecutor();
 
     @AfterEach
     void endThreads() {
-        threads.forEach(ExecutorService::shutdownNow);
+        ada.close();
+        bob.close();
+        pool.shutdownNow();
     }
 
     @Test
     void aThreadThatHasPassedDoesNotGetTheReleaseOfOneThatPaused() {
-        ExecutorService ada = newThread();
-        ExecutorService bob = newThread();
-        var late = blockOn(ada);
-        Received adas = cluster.next();
-        cluster.run(1500);
-        var passed = blockOn(bob);
-        Received bobs = cluster.next();
-        cluster.run(1000);
-        assertThat(late.handle((round, failure) -> failure).join()).hasCauseInstanceOf(OutcomeUnknownException.class);
-        adas.answer(0);
-        bobs.answer(0);
-        assertThat(passed.join()).isZero();
+        bobPassesWhileAnotherPausesOn(ada);
 
-        var nextRound = blockOn(bob);
-        assertThat(cluster.next().call().operation()).isEqualTo("barrier step await [3]");
-        var resumed = blockOn(ada);
+        var nextRound = waitOn(bob);
+        assertThat(cluster.next().call().operation()).isEqualTo(AWAIT);
+        var resumed = waitOn(ada);
         cluster.next().answer(Map.of("round", 1));
-        assertThat(resumed.join()).isZero();
+        assertThat(resumed).isCompletedWithValue(0L);
         assertThat(nextRound).isNotDone();
     }
 
     @Test
-    @ExpectedToFail("a party is known by its thread, so one that moves to another's gets that one's release")
-    void aPartyThatHasPassedMayGoOnInThePoolThreadOfOneThatPaused() {
-        ExecutorService adasThread = newThread();
-        var late = blockOn(adasThread);
-        Received adas = cluster.next();
-        cluster.run(1500);
-        var passed = blockOn(newThread());
-        Received bobs = cluster.next();
-        cluster.run(1000);
-        late.handle((round, failure) -> failure).join();
-        adas.answer(0);
-        bobs.answer(0);
-        passed.join();
+    void aPoolsThreadMayByNowRunThePartyThatHasPassedAndIsRefused() {
+        bobPassesWhileAnotherPausesOn(pool);
 
-        blockOn(adasThread);
-        assertThat(cluster.next().call().operation()).isEqualTo("barrier step await [3]");
+        assertRefused(waitOn(pool));
     }
 
     @Test
-    void aLonePartyMayRepeatItsArrivalOnAnotherThread() {
-        var late = blockOn(newThread());
-        Received sent = cluster.next();
-        cluster.run(2000);
-        late.handle((round, failure) -> failure).join();
+    void aLonePartyInAPoolRepeatsItsArrivalRoundAfterRound() {
+        for (long round = 0; round < 3; round++) {
+            Received sent = giveUpOn(pool);
+            var repeat = waitOn(pool);
+            cluster.assertNothingSent();
+            sent.answer(round);
+            assertThat(repeat).isCompletedWithValue(round);
+        }
+    }
 
-        var repeat = blockOn(newThread());
+    @Test
+    void aLonePartyMayRepeatItsArrivalInCallbacksOnOtherThreads() {
+        var first = waitOn(ada);
+        var last = first.exceptionallyCompose(cancelled -> step.awaitAsync())
+                .exceptionallyCompose(overdue -> step.awaitAsync());
+        Received sent = cluster.next();
+        on(bob, () -> first.cancel(false));
+        cluster.run(2000);
+
         cluster.assertNothingSent();
         sent.answer(0);
-        assertThat(repeat.join()).isZero();
+        assertThat(last).isCompletedWithValue(0L);
+    }
+
+    @Test
+    void aThreadThatMayBeTheSamePartyOrAnotherIsNeitherCountedNorReleased() {
+        giveUpOn(ada).answer(0);
+
+        var stranger = on(bob, muster.barrier("step", 3)::awaitAsync);
+        cluster.run(5000);
+        assertRefused(stranger);
+    }
+
+    @Test
+    void aThreadIsAFurtherPartyOnceTheArrivalsOwnThreadHasRepeatedIt() {
+        Received adas = giveUpOn(ada);
+        var further = waitOn(bob);
+        cluster.assertNothingSent();
+
+        var repeat = waitOn(ada);
+        cluster.next().answer(0);
+        adas.answer(0);
+        assertThat(further).isCompletedWithValue(0L);
+        assertThat(repeat).isCompletedWithValue(0L);
+    }
+
+    @Test
+    void threadsThatPollAndNeverMeetAreToldSo() {
+        giveUpOn(ada);
+        waitOn(bob).cancel(false);
+        waitOn(ada).cancel(false);
+
+        assertRefused(waitOn(bob));
+    }
+
+    @Test
+    @ExpectedToFail("parties that take turns on one thread make the very calls of a lone party that repeats its wait")
+    void partiesThatPollOnOneThreadAreBothCountedOrToldSo() {
+        giveUpOn(pool);
+
+        if (!waitOn(pool).isCompletedExceptionally()) {
+            assertThat(cluster.next().call().operation()).isEqualTo(AWAIT);
+        }
+    }
+
+    @Test
+    void aThreadThatPassedByArriveDoesNotGetTheReleaseOfOneThatPaused() {
+        Received adas = giveUpOn(ada);
+        on(bob, step::arriveAsync);
+        cluster.next().answer(0);
+        adas.answer(0);
+
+        waitOn(bob);
+        assertThat(cluster.next().call().operation()).isEqualTo(AWAIT);
+    }
+
+    @Test
+    void anArrivalThatWasAbortedKeepsNoThreadOut() {
+        giveUpOn(ada).refuse(Status.ABORTED);
+
+        waitOn(bob);
+        assertThat(cluster.next().call().operation()).isEqualTo(AWAIT);
+    }
+
+    @Test
+    void anArrivalKeepsItsThreadHoweverManyBarriersFollow() {
+        Received sent = giveUpOn(ada);
+        for (int i = 0; i < 300; i++) {
+            muster.barrier("other-" + i, 2).arriveAsync();
+            cluster.next().answer(0);
+        }
+
+        var repeat = waitOn(ada);
+        sent.answer(0);
+        assertThat(repeat).isCompletedWithValue(0L);
     }
 
     @Test
@@ -92,9 +161,7 @@ class SharedBarrierTest {
         first.answer(0);
         second.answer(0);
 
-        assertThat(step.awaitAsync().handle((round, failure) -> failure).getNow(null))
-                .isInstanceOf(IllegalStateException.class)
-                .hasMessageContaining("name the parties");
+        assertRefused(step.awaitAsync());
     }
 
     @Test
@@ -114,24 +181,35 @@ class SharedBarrierTest {
         assertThat(repeat).isCompletedWithValue(1L);
     }
 
-    private ExecutorService newThread() {
-        cluster.mayBlock = true;
-        threads.add(Executors.newSingleThreadExecutor());
-        return threads.get(threads.size() - 1);
+    private void bobPassesWhileAnotherPausesOn(Executor thread) {
+        var late = waitOn(thread);
+        Received others = cluster.next();
+        cluster.run(1500);
+        var passed = waitOn(bob);
+        Received bobs = cluster.next();
+        cluster.run(1000);
+        ScriptedCluster.assertUnknown(late, Status.NO_ANSWER);
+        others.answer(0);
+        bobs.answer(0);
+        assertThat(passed).isCompletedWithValue(0L);
     }
 
-    /** Returns once the thread is blocked in its wait. */
-    private CompletableFuture<Long> blockOn(ExecutorService party) {
-        CompletableFuture<Thread> begun = new CompletableFuture<>();
-        CompletableFuture<Long> round = CompletableFuture.supplyAsync(
-                () -> {
-                    begun.complete(Thread.currentThread());
-                    return step.await();
-                },
-                party);
-        while (begun.join().getState() != Thread.State.WAITING) {
-            Thread.onSpinWait();
-        }
-        return round;
+    private CompletableFuture<Long> waitOn(Executor thread) {
+        return on(thread, step::awaitAsync);
+    }
+
+    private Received giveUpOn(Executor thread) {
+        var late = waitOn(thread);
+        Received sent = cluster.next();
+        cluster.run(2000);
+        ScriptedCluster.assertUnknown(late, Status.NO_ANSWER);
+        return sent;
+    }
+
+    private void assertRefused(CompletableFuture<Long> wait) {
+        cluster.assertNothingSent();
+        assertThat(wait.handle((round, failure) -> failure).getNow(null))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("name the parties");
     }
 }

@@ -16,38 +16,50 @@ import org.jspecify.annotations.Nullable;
  * group has said that it came to nothing, or what it took has been given back or deleted.
  */
 final class AbandonedWaits {
-    final Parties parties = new Parties();
+    final Parties parties;
     private final Map<Payload, List<Call>> byOperation = new HashMap<>();
 
     /** By object, the hashes of the named parties' arrivals that may count although no caller has been told so. */
     private final Map<String, Set<Integer>> unanswered = new HashMap<>();
 
+    AbandonedWaits(Calls calls) {
+        parties = new Parties(calls, operation -> byOperation.getOrDefault(operation, List.of()));
+    }
+
     void add(Call call) {
         mayCount(call);
+        if (call.arrival != null) {
+            call.arrival.giveUp();
+        }
         if (isWorthKeeping(call)) {
             byOperation.computeIfAbsent(call.payload, key -> new ArrayList<>(1)).add(call);
         } else {
-            parties.left(call, null);
+            ended(call);
         }
     }
 
-    void answered(Call call) {
+    void answered(Call call, Result result) {
+        call.result = result;
         if (!isWorthKeeping(call)) {
             remove(call);
-            parties.left(call, null);
+            ended(call);
+        } else if (result.showsNoEffect()) {
+            ended(call);
         }
     }
 
-    /** The wait that an equal request on this thread takes over. */
+    /** The wait that the request takes over. */
     @Nullable
-    Call take(Payload operation) {
+    Call take(Request<?> request) {
+        Payload operation = request.payload;
         List<Call> waits = byOperation.isEmpty() ? null : byOperation.get(operation);
         if (waits == null) {
             return null;
         }
-        Call call = operation.current().effect == MethodEffect.ARRIVAL ? parties.repeatedAmong(waits) : waits.get(0);
+        Call call = operation.current().effect == MethodEffect.ARRIVAL ? parties.repeatedBy(request) : waits.get(0);
         if (call != null) {
             remove(call);
+            parties.releaseHeld();
         }
         return call;
     }
@@ -74,6 +86,11 @@ final class AbandonedWaits {
     boolean repeatsArrival(Call call) {
         Set<Integer> hashes = unanswered.isEmpty() ? null : unanswered.get(call.payload.current().object);
         return hashes != null && hashes.contains(call.payload.hashCode());
+    }
+
+    private void ended(Call call) {
+        parties.ended(call, null);
+        parties.releaseHeld();
     }
 
     private void remove(Call call) {
@@ -103,7 +120,7 @@ final class AbandonedWaits {
         for (Call wait : call.outdates) {
             if (wait.result != null && wait.requestId < call.requestId) {
                 remove(wait);
-                parties.left(wait, null);
+                ended(wait);
             }
         }
         if (!unanswered.isEmpty()) {

@@ -107,8 +107,12 @@ final class Call {
     @Nullable
     Fence fence;
 
-    /** Set while it is an anonymous arrival whose release no caller has been given. */
-    Parties.@Nullable Arrival arrival;
+    /** Set if it is an anonymous wait at a barrier, or an {@code arrive}, under a generated id. */
+    @Nullable
+    Arrival arrival;
+
+    /** Set while it is held as it may repeat another thread's arrival: when it is refused. */
+    long heldUntil = NEVER;
 
     /** If it is a delete: the waits for its object that had been given up before it. */
     List<Call> outdates = List.of();
@@ -233,9 +237,7 @@ final class Call {
     /** Whether the answer says that the call left its object as it was, so that it may as well be made afresh. */
     boolean tookNothing(Result answer) {
         boolean isOk = answer.status() == Status.OK;
-        boolean wasRefused = answer.status().outcome() == Status.Outcome.DID_NOT_HAPPEN
-                && answer.status() != Status.DELETED
-                && !answer.mayBeRelays();
+        boolean wasRefused = answer.showsNoEffect() && answer.status() != Status.DELETED;
         if (effect() == MethodEffect.POLL) {
             return isOk ? answer.value() == null : wasRefused;
         }

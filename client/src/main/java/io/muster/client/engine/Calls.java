@@ -81,8 +81,16 @@ final class Calls {
         call.shortcut = null;
     }
 
+    /** Its request is overdue unless it is released by then. */
+    void holdUntil(Call call, long time) {
+        hold(call);
+        call.heldUntil = time;
+        dueBy(time);
+    }
+
     void release(Call call) {
         if (call.stage == Stage.HELD) {
+            call.heldUntil = NEVER;
             enqueue(call);
         }
     }
@@ -208,6 +216,7 @@ final class Calls {
                 long deadline = request.options.deadline() == null
                         ? Math.max(request.deadline, patientUntil)
                         : request.deadline;
+                deadline = Math.min(deadline, call.heldUntil);
                 if (now >= deadline) {
                     overdue.add(request);
                 } else {

@@ -55,6 +55,11 @@ final class EncodedOperation {
         length = own.length + loans.stream().mapToInt(loan -> loan.piece.length).sum();
     }
 
+    /** Whether it arrives at a barrier without waiting. */
+    boolean isArrive() {
+        return method.equals("arrive") && type.equals("barrier");
+    }
+
     /** Makes it part of another operation, which takes over its loans. */
     void nestIn(ByteWriter outer, List<Loan> outerLoans) {
         if (loans.isEmpty() && own.length > OutgoingFrame.MAX_COPIED_BYTES) {

@@ -224,9 +224,11 @@ public final class Engine {
         for (int i = 0; i < finished.size(); i++) {
             Request<?> request = finished.get(i);
             TaskLoop before = TaskLoop.enter(request.loop);
+            Thread actedFor = CallingThread.actFor(request.thread);
             try {
                 request.deliver();
             } finally {
+                CallingThread.actFor(actedFor);
                 TaskLoop.enter(before);
             }
         }

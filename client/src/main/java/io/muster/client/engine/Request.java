@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     final CallOptions options;
     final Kind kind;
     final @Nullable TaskLoop loop = TaskLoop.current();
+    final Thread thread = CallingThread.current();
     private final Engine engine;
     private final Function<Object, T> convert;
     private @Nullable Supplier<T> atWaitLimit;
@@ -76,9 +78,6 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
 
     @Nullable
     String clusterId;
-
-    /** Whether its caller's thread is blocked in it. */
-    volatile boolean blocksThread;
 
     // Guarded by the engine.
     @Nullable
@@ -217,19 +216,23 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
         }
     }
 
-    /** For a blocking call, whose thread will be the one to repeat it. */
-    public void blockThread() {
-        blocksThread = true;
-    }
-
     boolean completeWithdrawn(T result) {
-        return super.complete(result);
+        return actingForCaller(() -> super.complete(result));
     }
 
     /** Fails a request that the engine does not hold. */
     boolean failWithdrawn(Throwable cause) {
         collected = false;
-        return super.completeExceptionally(cause);
+        return actingForCaller(() -> super.completeExceptionally(cause));
+    }
+
+    private boolean actingForCaller(BooleanSupplier completion) {
+        Thread before = CallingThread.actFor(thread);
+        try {
+            return completion.getAsBoolean();
+        } finally {
+            CallingThread.actFor(before);
+        }
     }
 
     /** Until it is submitted: why it cannot be encoded, or null if it can. */

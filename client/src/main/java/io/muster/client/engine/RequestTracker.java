@@ -24,7 +24,7 @@ final class RequestTracker {
     final Closing closing;
     private final long defaultDeadline;
     private final Calls calls;
-    private final AbandonedWaits abandoned = new AbandonedWaits();
+    private final AbandonedWaits abandoned;
     private final Deque<Call> failing = new ArrayDeque<>(0);
     private List<Request<?>> finished = List.of();
 
@@ -38,6 +38,7 @@ final class RequestTracker {
         program = new ProgramOrder(settings.clientName());
         defaultDeadline = Time.nanos(Objects.requireNonNullElse(settings.deadline(), USUAL_DEADLINE));
         this.calls = calls;
+        abandoned = new AbandonedWaits(calls);
         closing = new Closing(calls, abandoned, defaultDeadline);
     }
 
@@ -112,7 +113,7 @@ final class RequestTracker {
         if (resumable && call.mayHaveHappened()) {
             abandoned.add(call);
         } else if (!call.withdrawing) { // A withdrawal outlives its caller's deadline, since closing needs its answer.
-            abandoned.parties.left(call, null);
+            abandoned.parties.ended(call, null);
             end(call, null);
         }
         return true;
@@ -120,10 +121,13 @@ final class RequestTracker {
 
     /** Fails a request whose deadline has passed. */
     void expire(Request<?> request, String why) {
-        if (request.call != null && request.call.arrival != null) {
-            request.call.arrival.staysWithThread = request.blocksThread;
+        Call call = request.call;
+        if (call != null && call.heldUntil != NEVER) {
+            withdraw(request);
+            finish(request, null, Parties.refusalOf(call));
+        } else {
+            fail(request, why);
         }
-        fail(request, why);
     }
 
     /** An earlier run of a named client may have made a call that this run never sent. */
@@ -300,15 +304,14 @@ final class RequestTracker {
         }
         Request<?> request = call.request;
         if (request == null) {
-            call.result = result;
-            abandoned.answered(call);
+            abandoned.answered(call, result);
         } else {
             call.inDoubt |= result.precedesObject() && abandoned.repeatsArrival(call);
             MusterException failure = result.failure(call);
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
             request.detachFrom(call);
             finish(request, result.value(), failure);
-            abandoned.parties.left(call, result.value());
+            abandoned.parties.ended(call, result);
             if (failure == null) {
                 abandoned.succeeded(call);
             } else {
@@ -377,11 +380,11 @@ final class RequestTracker {
             if (limit != null && (call.resumed || call.isNamed())) {
                 calls.enforceLimit(call);
             }
-            if (identity == Identity.GENERATED && call.effect() == MethodEffect.ARRIVAL) {
-                abandoned.parties.arrived(call);
-            }
         } else if (call.payload instanceof SingleOperation && call.effect() == MethodEffect.DELETE) {
             endAbandonedWaitsBefore(call, now);
+        }
+        if (identity == Identity.GENERATED && resumed == null) {
+            abandoned.parties.begun(call, request, now);
         }
         Result kept = call.result;
         if (kept != null) {
@@ -413,7 +416,7 @@ final class RequestTracker {
     }
 
     private @Nullable Call resume(Request<?> request) {
-        Call call = abandoned.take(request.payload);
+        Call call = abandoned.take(request);
         if (call == null) {
             return null;
         }

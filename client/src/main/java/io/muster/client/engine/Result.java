@@ -45,6 +45,11 @@ record Result(
         return status == Status.MALFORMED || status == Status.DENIED;
     }
 
+    /** Whether no copy of the call has had an effect, or ever will. */
+    boolean showsNoEffect() {
+        return status.outcome() == Status.Outcome.DID_NOT_HAPPEN && !mayBeRelays();
+    }
+
     /** Whether the call was refused before its object could say what an equal one had done. */
     boolean precedesObject() {
         return mayBeRelays() || status == Status.FULL;

@@ -101,16 +101,12 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
-        boolean isAnonymousArrival = identity == null
-                && request.type().equals("barrier")
-                && request.method().equals("await")
-                && !request.isNamedArrival();
-        CompletableFuture<?> call = isAnonymousArrival
+        CompletableFuture<?> call = identity == null && request.type().equals("barrier")
                 ? barriers.computeIfAbsent(
                                 request.name(),
                                 _ -> new SharedBarrier(
                                         () -> world.count(process, "arrival of an unknown party refused")))
-                        .follow(() -> submit(request, view, false))
+                        .follow(request, () -> submit(request, view, false))
                 : submit(request, view, identity != null);
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
