@@ -29,6 +29,9 @@ sealed class ClientCall extends PendingCall permits ClientChain {
     /** When its group is to be told that its connection has ended. */
     long lapseAt = Long.MAX_VALUE;
 
+    /** Whether its group has been told that its client may have gone. */
+    boolean doubted;
+
     /** Whether an earlier copy from its client, or another run of that client, may have made the call. */
     private boolean mayBeRepeat;
 
@@ -196,6 +199,7 @@ sealed class ClientCall extends PendingCall permits ClientChain {
         forgetSending();
         session = null;
         lapseAt = Long.MAX_VALUE;
+        doubted = false;
         heldFor = null;
         partIndex = -1;
         if (borrowed || bytes.length > REUSED_BYTES) {

@@ -207,6 +207,9 @@ public final class Relay {
         cohortTracker.vacate(session);
         intake.forget(session);
         handedBack.forget(session);
+        if (session.awaitsAnswers() && !session.isTrusted()) {
+            resender.onCallsAbandoned();
+        }
     }
 
     void countCall(Session session) {

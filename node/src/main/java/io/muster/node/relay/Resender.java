@@ -62,6 +62,11 @@ final class Resender {
         resendAll(call -> call.group == group);
     }
 
+    /** Their groups must hear at once, or an item could go to one of them. */
+    void onCallsAbandoned() {
+        nextScanAt = nextUrgentScanAt = 0;
+    }
+
     /** Groups have split. */
     void resendMoved() {
         resendAll(call -> call.slot >= 0 && call.group != sender.groupOf(call.slot));
@@ -136,29 +141,51 @@ final class Resender {
 
     /** A wait whose connection has ended would take an item that nobody gets, so its group is soon told. */
     private void letGo(PendingCall found) {
-        if (found instanceof ClientCall call
-                && call.leaseHolder != 0
-                && call.isSmall()
-                && !call.isMember()
-                && call.slot >= 0
-                && !call.session().isTrusted()) {
+        if (found instanceof ClientCall call && mayLapse(call)) {
             long now = home.nowMillis();
             call.lapseAt = Math.min(call.lapseAt, now + RECONNECT_MILLIS);
             if (now < call.lapseAt) {
+                castDoubt(call);
                 return;
             }
-            call.bytes[call.offset] |= (byte) CallHeader.LAPSE;
-            sender.send(call, true);
+            sendWith(CallHeader.LAPSE, call);
         }
         pending.remove(found);
+    }
+
+    private static boolean mayLapse(ClientCall call) {
+        return call.leaseHolder != 0
+                && call.isSmall()
+                && !call.isMember()
+                && call.slot >= 0
+                && !call.session().isTrusted();
+    }
+
+    private void castDoubt(ClientCall call) {
+        if (!call.doubted && mayLapse(call)) {
+            call.doubted = true;
+            sendWith(CallHeader.DOUBT, call);
+        }
+    }
+
+    private void sendWith(int flags, ClientCall call) {
+        byte own = call.bytes[call.offset];
+        call.bytes[call.offset] |= (byte) flags;
+        sender.send(call, true);
+        call.bytes[call.offset] = own;
     }
 
     private boolean resendIfDue(PendingCall call) {
         ClientCall own = call instanceof ClientCall clientCall ? clientCall : null;
         long now = home.nowMillis();
-        if (call.slot < 0
-                || (own != null && own.leaseHolder != 0 && own.session().isSilent(now))) {
-            return false; // It has no group, or a copy would renew its lease.
+        if (call.slot < 0) {
+            return false;
+        } else if (own != null && own.leaseHolder != 0 && own.session().isSilent(now)) {
+            castDoubt(own);
+            return false; // A copy would renew its lease.
+        } else if (own != null && own.doubted) {
+            own.doubted = false;
+            call.resendAt = now;
         }
         // A wait has no result to fetch, and must not use up the turns of the calls that do.
         boolean mayHaveResult = call.deferred || call.share != Share.WAITING;

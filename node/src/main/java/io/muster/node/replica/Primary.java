@@ -7,18 +7,14 @@ import io.muster.node.status.PathEvent;
 import io.muster.node.tasks.OfferedPieces;
 import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
-import io.muster.node.wire.SystemCall;
-import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.replication.Leader;
 import io.muster.state.api.GroupState;
-import io.muster.state.apply.WaitLeases;
 import io.muster.state.core.GroupClocks;
 import io.muster.state.core.Replies;
 import io.muster.state.core.Room;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 
 /** A group's front door for one term: takes writes for its {@link Proposer}, and holds reads until they are confirmed. */
 final class Primary {
@@ -51,6 +47,7 @@ final class Primary {
     final FollowerLags lags = new FollowerLags();
     final HeldCalls held;
     final VouchedReplies answers;
+    final LeasedWaits leases;
 
     private final ReplicaServices services;
     private final GroupReplica group;
@@ -61,7 +58,7 @@ final class Primary {
 
     private final Deque<Reads> reads = new ArrayDeque<>();
 
-    /** Retries are looked up in the state, so they wait here while another thread has that. */
+    /** Retries are looked up in the state, so they wait here while another thread has that, or it is behind. */
     private final Deque<BulkCalls.Run> retries = new ArrayDeque<>(0);
 
     /** Of both. */
@@ -73,7 +70,6 @@ final class Primary {
     private long lastAuditAt;
     private long nextFaultAuditAt;
     private long auditedIndex;
-    private long nextLeaseCheckAt;
     private long nextClockCheckAt;
 
     private record Reads(long round, long index, byte[] bytes, int offset, int length) {}
@@ -86,6 +82,7 @@ final class Primary {
         lookup = new RetryLookup(services.replies());
         proposer = new Proposer(services, group, leader, this::room);
         held = proposer.held;
+        leases = new LeasedWaits(services.self(), group, proposer, leader.readIndex());
         offered = new OfferedPieces(services.clock()::nanos, services.settings().queuedBytes() / 2, held::add);
         nextAuditAt = services.clock().now()
                 + services.random().nextLong(services.settings().auditMillis())
@@ -103,7 +100,9 @@ final class Primary {
                 && lookup.answersTotals(group.state(), bytes, offset, length)) {
             return;
         }
-        boolean busy = isOverloaded(length);
+        leases.catchUp();
+        boolean busy =
+                isOverloaded(length) || (kind == Envelopes.Kind.WRITES && leases.putsOffAny(bytes, offset, length));
         long queuedBefore = queuedBytes();
         if (kind.isRead() && !busy) {
             reads.add(new Reads(leader.nextRound(), leader.readIndex(), bytes, offset, length));
@@ -134,7 +133,8 @@ final class Primary {
         services.clock().observe(state.clusterTime());
         proposer.onApplied();
         answers.releaseVouched();
-        while (!retries.isEmpty()) {
+        leases.catchUp();
+        for (int left = retries.size(); left > 0; left--) {
             BulkCalls.Run run = retries.removeFirst();
             readBytes -= run.length();
             sift(mayLookUp(), false, run.bytes(), run.offset(), run.length());
@@ -157,8 +157,8 @@ final class Primary {
             return;
         }
         long now = services.clock().now();
-        if (now >= nextLeaseCheckAt) {
-            checkLeases(state, now);
+        if (leases.check(state, now) && proposer.hasGathered()) {
+            propose();
         }
         long lastIndex = group.replica.log().lastIndex();
         if (group.appliedIndex() == lastIndex && needsClockEntry(state, now)) {
@@ -210,29 +210,17 @@ final class Primary {
         }
     }
 
-    private void checkLeases(GroupState state, long now) {
-        for (List<?> lapsed : state.view().checkLeases(nextLeaseCheckAt == 0)) {
-            String range = Integer.toString(state.start());
-            byte[] call = Envelopes.unawaited(
-                    services.self(),
-                    new SystemCall(Operation.RANGE_TYPE, range, WaitLeases.LAPSE_METHOD, lapsed, true));
-            proposer.addOwn(call);
-        }
-        nextLeaseCheckAt = now + WaitLeases.RENEW_EVERY_MILLIS;
-        if (proposer.hasGathered()) {
-            propose();
-        }
-    }
-
     /** Answers the retries that have a record, and gathers or puts off the other calls. */
     private void sift(boolean looksUp, boolean busy, byte[] bytes, int offset, int length) {
         Envelopes run = envelopes.wrap(bytes, offset, length);
         Replies replies = services.replies();
         while (run.next()) {
-            if (looksUp && lookup.answers(group.state(), run)) {
-                continue;
-            }
-            if (!busy) {
+            if (!busy && leases.cannotJudge(run)) {
+                retries.add(BulkCalls.Run.keep(run.array(), run.start(), run.end() - run.start()));
+                readBytes += run.end() - run.start();
+            } else if (looksUp && lookup.answers(group.state(), run)) {
+                leases.noticeDoubts();
+            } else if (!busy && !leases.putsOff(run)) {
                 held.add(run.array(), run.start(), run.end() - run.start());
             } else if (!run.isCombined()) {
                 replies.send(run.origin(), run.tag(), BUSY);

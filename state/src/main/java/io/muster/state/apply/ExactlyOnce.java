@@ -121,6 +121,9 @@ final class ExactlyOnce {
             boolean hasMoved = waiter != null && !waiter.isAwaitedAt(envelope.origin(), envelope.tag());
             if (hasMoved) {
                 envelope.answer(Withdrawals.LAPSED, replies);
+            } else if (waiter != null && envelope.call().castsDoubt()) {
+                waiter.doubted = namespaces.mayDoubtWaits = true;
+                return true;
             }
             return hasMoved;
         }

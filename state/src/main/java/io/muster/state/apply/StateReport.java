@@ -11,8 +11,11 @@ import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.namespace.Intent;
 import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.RoundTimes;
+import io.muster.state.records.Envelope;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a node's questions from the parts of a {@link StateMachine}. */
 record StateReport(
@@ -42,6 +45,21 @@ record StateReport(
     @Override
     public List<List<?>> checkLeases(boolean renewAll) {
         return WaitLeases.check(namespaces, renewAll || gate.isClosed());
+    }
+
+    @Override
+    public void doubtWaits(IntPredicate origins) {
+        WaitLeases.doubt(namespaces, origins);
+    }
+
+    @Override
+    public boolean mayDoubtWaits() {
+        return namespaces.mayDoubtWaits;
+    }
+
+    @Override
+    public @Nullable List<List<?>> lapsesBefore(Envelope call, long callsAhead) {
+        return WaitLeases.lapsesBefore(namespaces, call, callsAhead);
     }
 
     @Override

@@ -10,11 +10,15 @@ import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelRequest;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VanishedTakerStoriesTest extends Story {
     private static final ModelRequest TAKE = ModelRequest.of("queue", TAG + "jobs", "take");
+    private static final ModelRequest PUT = ModelRequest.of("queue", TAG + "jobs", "put", "job");
 
     @Test
     void aKilledClientsTakeSwallowsNothing() {
@@ -31,11 +35,103 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("for 200 ms a taker that has died cannot be told from one that is changing nodes")
     void anItemThatIsPutJustAfterATakersDeathIsKept() {
         taker(b).kill();
         world.runFor(50 * MILLISECOND);
         assertThatNobodyTakes();
+    }
+
+    /** As a Redis client's take does, which no other node can send again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTakeThatDiesWithItsNodeSwallowsNothing(boolean isPrimary) {
+        Machine home = isPrimary ? a : b;
+        taker(home).process().pause();
+        home.crash();
+        world.runFor(50 * MILLISECOND);
+        assertReturns(clientOf(c).call(PUT), 1);
+    }
+
+    @Test
+    void anItemIsKeptFromATakerThatHasBeenSilentForThreeSeconds() {
+        taker(b).process().pause();
+        world.runFor(3300 * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
+    void anItemIsKeptFromATakerWhoseNodeHasBeenSilentForThreeSeconds() {
+        taker(b).process().pause();
+        var _ = b.pause();
+        world.runFor(3300 * MILLISECOND);
+        assertReturns(clientOf(c).call(PUT), 1);
+    }
+
+    @Test
+    @ExpectedToFail("a taker that has just frozen cannot be told from one that is between two pings")
+    void anItemThatIsPutJustAfterATakerHasFrozenIsKept() {
+        taker(b).process().pause();
+        world.runFor(50 * MILLISECOND);
+        assertThatNobodyTakes();
+    }
+
+    @Test
+    void aBurstOfItemsStopsShortOfADeadTaker() {
+        Answer first = clientOf(c).call(TAKE);
+        world.runFor(SECOND);
+        SimulatedClient second = clientOf(b);
+        assertNoAnswerFor(SECOND, second.call(TAKE));
+        List<SimulatedClient> producers = List.of(clientOf(a), clientOf(a));
+        second.kill();
+        world.runFor(50 * MILLISECOND);
+        producers.stream().map(producer -> producer.call(PUT)).toList().forEach(this::resultOf);
+
+        assertReturns(first, "job");
+        assertReturns(send(ModelRequest.of("queue", TAG + "jobs", "size")), 1);
+    }
+
+    @Test
+    void aTakerThatWasOnlyInDoubtKeepsItsPlace() {
+        SimulatedClient first = clientOf(b);
+        Answer take = first.call(TAKE);
+        world.runFor(SECOND);
+        Answer second = clientOf(c).call(TAKE);
+        first.process().pause();
+        world.runFor(3300 * MILLISECOND);
+        Answer put = send(PUT);
+        assertNoAnswerFor(SECOND, put);
+
+        first.process().resume();
+        assertReturns(take, "job");
+        assertNoAnswerFor(SECOND, second);
+    }
+
+    @Test
+    void takersThatKeepFreezingHoldUpNoPutForEver() {
+        Answer put = null;
+        for (int second = 0; second < 14; second++) {
+            SimulatedClient taker = clientOf(b);
+            var _ = taker.call(TAKE);
+            world.runFor(SECOND);
+            taker.process().pause();
+            put = second == 4 ? send(PUT) : put;
+        }
+        assertThat(Objects.requireNonNull(put).isGiven()).isTrue();
+    }
+
+    @Test
+    void aPermitThatIsReleasedJustAfterAWaitersDeathIsKept() {
+        SimulatedClient holder = clientOf(c);
+        resultOf(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "init", 1)));
+        Object lease = resultOf(holder.follow(holder.muster().awaitAsync("semaphore", TAG + "lock", "acquire", 1)))
+                .value();
+        SimulatedClient waiter = clientOf(b);
+        assertNoAnswerFor(SECOND, waiter.follow(waiter.muster().awaitAsync("semaphore", TAG + "lock", "acquire", 1)));
+        waiter.kill();
+        world.runFor(50 * MILLISECOND);
+
+        assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "release", lease)), true);
+        assertReturns(holder.follow(holder.muster().callAsync("semaphore", TAG + "lock", "available")), 1);
     }
 
     @Test
@@ -91,6 +187,6 @@ class VanishedTakerStoriesTest extends Story {
     }
 
     private void assertThatNobodyTakes() {
-        assertReturns(send(ModelRequest.of("queue", TAG + "jobs", "put", "job")), 1);
+        assertReturns(send(PUT), 1);
     }
 }
