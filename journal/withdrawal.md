@@ -33,7 +33,8 @@ the record stays, and its client is remembered for an hour.
 Waits on one semaphore are withdrawn from the last to the first. Otherwise removing a large request can grant the permits to the
 same client's smaller one behind it.
 
-What no design can mend is an item that is handed over in the seconds before the lapse. Tasks exist for that.
+We long believed that no design could keep an item from a wait in the seconds before its lapse. [The primary can put off the
+`put`](bugs/known-dead-taker-loses-item.md). What none can mend is an item that is on its way as its taker dies. Tasks exist for that.
 
 ## Connections
 

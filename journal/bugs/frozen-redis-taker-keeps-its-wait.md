@@ -15,6 +15,25 @@ client and from a frozen one, until it has written the whole reply. Whatever ser
   zero reset it too, after they have read the item, which would then be delivered twice.
 - Sending old takes to the back of the line passes this case, breaks the order of arrival, and still loses the item if nobody else waits.
 
+**What was measured.** We captured the packets of two clients that had each been sent a reply. One never read it and closed, as a killed
+process does. The other read it and closed with a linger of zero, which Jedis sets on its sockets. For replies of 3 and 1,000 bytes, the flags,
+windows and lengths of their acknowledgements, their answers to keepalive probes and their resets were the same.
+
+A stand-in server then tried each way to make redis-py 7.4 show that it is alive:
+
+| The server | The program |
+|---|---|
+| Closes the connection, or answers `LOADING` | Repeats the call three times, and then raises. So a wait could last 40 s at most. |
+| Answers `TRYAGAIN` | Raises at once. |
+| Answers nil, as `BLPOP` does at its timeout | Gets `None` as its item. |
+| Sends blank lines ahead of the reply | Takes the connection for broken, and repeats the call. |
+
+**Why no fix exists.** Take a client that waits for a minute, and one that freezes a second after it has sent its call. The node sees the same
+of both until it has ended the call, and version 2 of the protocol has nothing else that it may send. So it must withdraw both within ten seconds or
+neither, and the first is a program that follows the manual. Once the item is written, the frozen client's death looks like the other's close, so
+giving the item back to mend one run delivers it twice in the other. An item that is known to be unread, because its last byte never
+reached the socket, [is given back](dead-redis-client-takes-later.md).
+
 A `WAITLIMIT` or a client name avoids it.
 
 **Test.** `RedisTakesIT.theTakeOfAFrozenClientIsWithdrawnWithinTenSeconds`, which is expected to fail.
