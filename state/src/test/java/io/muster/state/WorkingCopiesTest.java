@@ -85,7 +85,7 @@ class WorkingCopiesTest {
                 update.put("k" + key, new SparseDoubles(length, new int[] {1}, new double[] {0.5}));
             }
             if (isFullAndSaving) {
-                group.state.allow(new Room(1L << 40, 4 << 20, 8 << 20, false, LogRules.VERSION_3));
+                group.state.allow(new Room(1L << 40, 4 << 20, 8 << 20, false).under(LogRules.VERSION_3));
                 group.state.freeze();
             }
             assertThat(group.call(next("map", "merge-all", update))).isNull();

@@ -83,7 +83,8 @@ public final class MemoryBudget {
         stateBytes = totalStateBytes;
         long sharedOut = Math.max(0, freeBytes()) / SHARED_OUT_ONE_IN;
         long grantable = freeBytes() - sharedOut;
-        Room limits = new Room(0, Math.min(settings.stateBytes() - stateBytes, grantable), grantable, diskLow);
+        Room limits = new Room(0, Math.min(settings.stateBytes() - stateBytes, grantable), grantable, diskLow)
+                .withCapacity(freeBytes() + stateBytes);
         long unclaimed = Math.max(0, grantable);
         long unheld = unclaimed;
         for (RoomOffer offer : offers) {

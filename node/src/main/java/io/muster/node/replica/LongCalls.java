@@ -59,7 +59,7 @@ final class LongCalls {
             boolean mayRefuse =
                     run.start() == calls.offset() && call.argumentsLength() > KEPT_ARGUMENT_BYTES && !call.isSystem();
             if (mayRefuse && now - shortSince >= PATIENCE_MILLIS && primary.leader.acceptsProposals()) {
-                primary.leader.propose(refusalOf(run, call));
+                primary.leader.propose(refusalOf(run, call, primary.room()));
             } else {
                 services.replies().send(run.origin(), run.tag(), PUT_OFF);
             }
@@ -68,10 +68,12 @@ final class LongCalls {
     }
 
     /** The call keeps its identity and fingerprint, so a refusal is recorded as usual, and a copy gets its old result. */
-    private byte[] refusalOf(Envelopes run, CallView call) {
+    private byte[] refusalOf(Envelopes run, CallView call, Room offered) {
         int length = call.argumentsOffset() + KEPT_ARGUMENT_BYTES - run.start();
         ByteWriter start = new ByteWriter(length).raw(run.array(), run.start(), length);
         Envelopes.end(start, 0);
-        return Commands.calls(0, services.clock().clusterTime(), Room.NONE, start.array(), 0, length);
+        boolean mayFitLater = offered.couldEverGrant((long) Room.PER_BYTE_OF_LONG_CALL * (run.end() - run.start()), 0);
+        Room none = mayFitLater ? Room.NONE : Room.NONE.withCapacity(0);
+        return Commands.calls(0, services.clock().clusterTime(), none, start.array(), 0, length);
     }
 }

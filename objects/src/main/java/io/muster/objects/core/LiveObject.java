@@ -85,6 +85,9 @@ public interface LiveObject {
     interface Collective {
         /** Returns whether the refusal of a call with these arguments has changed the object. */
         boolean onRefusal(ByteReader arguments, String cause, Context context);
+
+        /** The least that the round of such a call must hold before it can end. It is the same on every replica. */
+        long bytesOfRound(ByteReader arguments);
     }
 
     /** A state fixed at one instant. An object has at most one open at a time. */

@@ -149,6 +149,13 @@ public final class LiveAllreduce extends Rendezvous implements LiveObject.Collec
         return refused != null && failWithout(refused, cause, context);
     }
 
+    @Override
+    public long bytesOfRound(ByteReader arguments) {
+        RefusedParty refused = RefusedParty.read(arguments);
+        OpenRound round = refused == null ? null : open.get(refused.round());
+        return round == null ? 0 : round.leastBytes();
+    }
+
     private boolean failWithout(RefusedParty refused, String cause, Context context) {
         OpenRound round = open.get(refused.round());
         if (abortMessage != null || isOver(refused.round()) || (round != null && round.has(refused.party()))) {

@@ -73,6 +73,12 @@ final class OpenGather extends OpenRound {
         return givenBytes <= Limits.MAX_PAYLOAD_BYTES - MAX_HEADER_BYTES;
     }
 
+    /** The last party also needs room for the list. */
+    @Override
+    long leastBytes() {
+        return fits() ? givenBytes + (count() + 1 < terms.parties() ? Footprint.onAnyHeap(givenBytes) : 0) : 0;
+    }
+
     @Override
     byte[] result() {
         if (!isAllgather()) {

@@ -52,6 +52,9 @@ abstract sealed class OpenRound permits OpenSum, OpenGather {
 
     abstract long collectedBytes();
 
+    /** The room that it needs beside the next contribution's, on any heap. */
+    abstract long leastBytes();
+
     /** Adds the round as it is now. */
     abstract void save(RoundsSnapshot snapshot);
 

@@ -101,6 +101,11 @@ final class OpenSum extends OpenRound {
     }
 
     @Override
+    long leastBytes() {
+        return (long) Long.BYTES * accumulator.layout().length();
+    }
+
+    @Override
     byte[] result() {
         for (int i = 0; i < carries.length; i++) {
             if (carries[i] != 0) {

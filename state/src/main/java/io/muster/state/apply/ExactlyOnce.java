@@ -30,6 +30,7 @@ final class ExactlyOnce {
     private static final long MOST_MILLIS_AHEAD = 24 * 60 * 60 * 1000;
 
     private static final byte[] AWAITS_ROOM = Status.LATER.result("the replicas have yet to set room aside");
+    private static final byte[] NEVER_FITS = Status.FULL.result("a node's heap could never hold it");
 
     private final GroupNamespaces namespaces;
     private final ObjectHost host;
@@ -91,7 +92,11 @@ final class ExactlyOnce {
         }
         if (!runs(space, client, envelope, full, replies)) {
             byte[] refusal = refusalForWantOfRoom(space, call);
+            boolean hopeless = Status.of(refusal[0]) == Status.NO_ROOM && couldNeverJoinItsRound(space, envelope);
             host.account.cancel();
+            if (hopeless) {
+                dispatcher.reportRefusal(space, call, envelope.objectKey(), full, NEVER_FITS, replies);
+            }
             if (Status.of(refusal[0]) != Status.FULL) {
                 envelope.answer(refusal, replies);
                 if (client != null) {
@@ -223,6 +228,17 @@ final class ExactlyOnce {
             return true;
         }
         return dispatcher.apply(space, call, envelope.objectKey(), full || space.overQuota, replies);
+    }
+
+    /** A named party may try again, and others wait for that, unless no room that could be made would do. */
+    private boolean couldNeverJoinItsRound(NamespaceState space, Envelope envelope) {
+        CallView call = envelope.call();
+        StoredObject object = space.objectOf(call, envelope.objectKey());
+        ByteReader arguments = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        return host.account.couldNeverFitBeside(
+                object != null && object.live instanceof LiveObject.Collective collective
+                        ? collective.bytesOfRound(arguments)
+                        : 0);
     }
 
     /** Only {@link Status#FULL} is recorded, or every rerun of a named worker would meet the same refusal for ever. */

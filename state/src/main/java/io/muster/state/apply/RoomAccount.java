@@ -57,6 +57,7 @@ final class RoomAccount {
 
     private boolean wasShort;
     private boolean wasPutOff;
+    private long refusedBytes;
 
     RoomAccount(GroupClocks clocks) {
         this.clocks = clocks;
@@ -118,7 +119,7 @@ final class RoomAccount {
         overQuota = inNamespaceOverQuota;
         named = call.kind() != CallHeader.GENERATED;
         prepaid = PREPAID_PER_CALL + PREPAID_PER_BYTE * (long) (call.end() - call.operationOffset());
-        data = reserved = expected = freed = 0;
+        data = reserved = expected = freed = refusedBytes = 0;
         records = recordBytes;
     }
 
@@ -198,6 +199,7 @@ final class RoomAccount {
     /** Throws {@link Refusal} unless so much more would fit. Nothing is charged. */
     void requireFree(long bytes) {
         if (bytes > 0 && checked && !isForecast() && !fits(data + bytes, data + bytes + records)) {
+            refusedBytes = data + bytes + records;
             throw shortage();
         }
     }
@@ -253,7 +255,7 @@ final class RoomAccount {
     /** Ends a call that did not run. */
     void cancel() {
         checked = false;
-        prepaid = reserved = data = records = expected = freed = 0;
+        prepaid = reserved = data = records = expected = freed = refusedBytes = 0;
         wasShort = wasPutOff = false;
     }
 
@@ -265,6 +267,11 @@ final class RoomAccount {
     /** Whether the call that was short of room may find it when it comes again. */
     boolean wasPutOff() {
         return wasPutOff;
+    }
+
+    /** Whether the call that was refused would be so even if the replicas held nothing but these bytes. */
+    boolean couldNeverFitBeside(long bytes) {
+        return !room.couldEverGrant(refusedBytes, bytes);
     }
 
     private void check(long moreData, long moreRecords) {
@@ -281,6 +288,7 @@ final class RoomAccount {
         }
         long charge = total - prepaid;
         if (!fits(data + moreData, total)) {
+            refusedBytes = total;
             throw shortage();
         }
         // A node that is past its reserve grants nothing, so calls that free room would wait for ever.

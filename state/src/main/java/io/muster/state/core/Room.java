@@ -12,9 +12,10 @@ import io.muster.protocol.ByteWriter;
  * @param ceiling how far the group's count of charged bytes may rise; a call that would pass it is put off
  * @param forData the most that a call may add to objects; at 0 or below, the node is full
  * @param forRecords the same for records and results, which may also use a reserve
+ * @param capacity what the smallest replica's node could hold if it were empty; entries before version 4 give none
  * @param rules those of the release that wrote the entry
  */
-public record Room(long ceiling, long forData, long forRecords, boolean diskLow, LogRules rules) {
+public record Room(long ceiling, long forData, long forRecords, boolean diskLow, long capacity, LogRules rules) {
     /** About what a number or a name adds to an object, which a full node allows as it does a counter's growth. */
     public static final int SLIGHT_BYTES = 256;
 
@@ -22,20 +23,31 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     public static final int PER_BYTE_OF_LONG_CALL = 4;
 
     private static final long NO_LIMIT = 1L << 61;
+    private static final int DISK_LOW = 1;
+    private static final int HAS_CAPACITY = 2;
     public static final Room UNLIMITED = new Room(NO_LIMIT, NO_LIMIT, NO_LIMIT, false);
 
     /** For an entry that holds only the start of a long call, which is then refused as the whole would be. */
     public static final Room NONE = new Room(0, Integer.MIN_VALUE, Integer.MIN_VALUE, true);
 
     /** Such an entry has no figures. */
-    public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, LogRules.VERSION_1);
+    public static final Room OF_VERSION_1 = new Room(0, 0, 0, false, NO_LIMIT, LogRules.VERSION_1);
 
     public Room(long ceiling, long forData, long forRecords, boolean diskLow) {
-        this(ceiling, forData, forRecords, diskLow, LogRules.CURRENT);
+        this(ceiling, forData, forRecords, diskLow, NO_LIMIT, LogRules.CURRENT);
+    }
+
+    public Room withCapacity(long bytes) {
+        return new Room(ceiling, forData, forRecords, diskLow, bytes, rules);
+    }
+
+    /** Whether a call could get so much beside what must stay, were all else deleted. A quarter is never offered to one call. */
+    public boolean couldEverGrant(long wanted, long staying) {
+        return wanted <= (capacity - staying) / 4 * 3;
     }
 
     public Room under(LogRules otherRules) {
-        return new Room(ceiling, forData, forRecords, diskLow, otherRules);
+        return new Room(ceiling, forData, forRecords, diskLow, capacity, otherRules);
     }
 
     public boolean isFull() {
@@ -51,19 +63,20 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
 
     /** A task's write cannot be refused once it has been staged, so it may also take half of the reserve. */
     public Room forStagedWrites() {
-        return new Room(ceiling, (forData + forRecords) / 2, forRecords, diskLow, rules);
+        return new Room(ceiling, (forData + forRecords) / 2, forRecords, diskLow, capacity, rules);
     }
 
     public Room least(Room other) {
         return new Room(
-                Math.min(ceiling, other.ceiling),
-                Math.min(forData, other.forData),
-                Math.min(forRecords, other.forRecords),
-                diskLow || other.diskLow);
+                        Math.min(ceiling, other.ceiling),
+                        Math.min(forData, other.forData),
+                        Math.min(forRecords, other.forRecords),
+                        diskLow || other.diskLow)
+                .withCapacity(Math.min(capacity, other.capacity));
     }
 
     public Room withCeiling(long newCeiling) {
-        return new Room(newCeiling, forData, forRecords, diskLow);
+        return new Room(newCeiling, forData, forRecords, diskLow).withCapacity(capacity);
     }
 
     public Room withoutCeiling() {
@@ -71,10 +84,19 @@ public record Room(long ceiling, long forData, long forRecords, boolean diskLow,
     }
 
     public ByteWriter write(ByteWriter out) {
-        return out.varint(ceiling).signed(forData).signed(forRecords).bool(diskLow);
+        out.varint(ceiling).signed(forData).signed(forRecords);
+        int flags = diskLow ? DISK_LOW : 0;
+        return capacity == NO_LIMIT
+                ? out.u8(flags)
+                : out.u8(flags | HAS_CAPACITY).varint(capacity);
     }
 
     public static Room read(ByteReader in) {
-        return new Room(in.varint(), in.signed(), in.signed(), in.bool());
+        long ceiling = in.varint();
+        long forData = in.signed();
+        long forRecords = in.signed();
+        int flags = in.upTo(DISK_LOW | HAS_CAPACITY);
+        Room room = new Room(ceiling, forData, forRecords, (flags & DISK_LOW) != 0);
+        return (flags & HAS_CAPACITY) == 0 ? room : room.withCapacity(in.varint());
     }
 }

@@ -24,7 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RoomTest {
     private static final int MIB = 1 << 20;
@@ -310,14 +309,24 @@ class RoomTest {
     }
 
     @Test
-    @ExpectedToFail("a group cannot tell a call that will never fit from one that does not fit yet")
     void aNamedPartyWhoseVectorNoReplicaCouldEverHoldFailsItsRound() {
         SparseLongs longest = new SparseLongs(8 * MIB, new int[] {0}, new long[] {1});
-        allow(new Room(PLENTY, 82 * MIB, 82 * MIB, false)); // What an empty heap of 256 MiB offers.
+        // What an empty heap of 256 MiB offers.
+        allow(new Room(PLENTY, 82 * MIB, 82 * MIB, false).withCapacity(110 * MIB));
         long waiting = group.send(generated(1, 1).call("allreduce", "a", "total", 0));
         group.send(named("w", 1).call("allreduce", "a", "reduce", 2, 0, 0, "sum", longest));
 
         assertThat(group.answer(waiting)).isEqualTo(Status.ABORTED);
+    }
+
+    @Test
+    void aNamedPartyWhoseVectorMayFitLaterLeavesItsRoundOpen() {
+        CallView contribution = named("w", 1).call("allreduce", "a", "contribute", 1, 0, 0, "sum", ONE_MIB);
+        allow(new Room(PLENTY, MIB, 2 * MIB, false).withCapacity(110 * MIB));
+        assertThat(group.call(contribution)).isEqualTo(Status.NO_ROOM);
+
+        allow(new Room(PLENTY, 82 * MIB, 82 * MIB, false).withCapacity(110 * MIB));
+        assertThat(group.call(contribution)).isNull();
     }
 
     @ParameterizedTest

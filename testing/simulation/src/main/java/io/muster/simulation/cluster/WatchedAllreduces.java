@@ -53,6 +53,11 @@ final class WatchedAllreduces {
         }
 
         @Override
+        public long bytesOfRound(ByteReader arguments) {
+            return real.bytesOfRound(arguments);
+        }
+
+        @Override
         public boolean onRefusal(ByteReader arguments, String cause, Context context) {
             ByteReader unread = copyOf(arguments);
             long forgottenBelow = real.forgottenBelow();

@@ -88,6 +88,33 @@ class MemoryStoriesTest extends Story {
         assertThat(resultOf(other).status()).isEqualTo(Status.ABORTED);
     }
 
+    @Test
+    void aNamedPartyThatTheSmallestFollowerCouldNeverHoldFailsItsRound() {
+        c.crash();
+        startSmall(c);
+        untilHealthy();
+        Answer other = writer.follow(writer.muster().awaitAsync("allreduce", "model", "total", 0));
+        SimulatedClient named = cluster.connectAs("ada", null);
+        SparseDoubles wide = new SparseDoubles(128 << 10, new int[] {7}, new double[] {1});
+        Answer refused =
+                named.follow(named.muster().callAsync("allreduce", "model", "contribute", 2, 0, 0, "sum", wide));
+
+        assertThat(resultOf(refused).status()).isEqualTo(Status.NO_ROOM);
+        assertThat(resultOf(other).status()).isEqualTo(Status.ABORTED);
+    }
+
+    @Test
+    void namedPartiesWhoseValuesFitOnlyOneByOneFailTheirAllgather() {
+        Answer other = writer.follow(writer.muster().awaitAsync("allreduce", "model", "total", 0));
+        for (int party = 0; party < 20; party++) {
+            SimulatedClient named = cluster.connectAs("w" + party, null);
+            var _ = named.follow(
+                    named.muster().awaitAsync("allreduce", "model", "allgather", 20, party, 0, new byte[500_000]));
+            world.runFor(SECOND / 4);
+        }
+        assertThat(resultOf(other).status()).isEqualTo(Status.ABORTED);
+    }
+
     private static Answer receive(SimulatedClient party) {
         return party.follow(party.muster().allreduce("model", 2).broadcastAsync(1, 0, 0, null));
     }
