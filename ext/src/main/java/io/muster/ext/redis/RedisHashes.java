@@ -89,7 +89,7 @@ final class RedisHashes {
 
     static void hincrby(Keyspace space, byte[][] words, Resp reply) {
         long amount = Scalars.integer(words[3]);
-        byte[] held = read(space, words[1], words[2]);
+        byte[] held = Scalars.digitsOf(find(space, words[1], words[2]));
         long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held, "ERR hash value is not an integer"), amount);
         space.call(MAP, words[1], "set", field(words[2]), sum);
         reply.integer(sum);

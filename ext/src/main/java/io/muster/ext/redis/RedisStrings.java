@@ -98,7 +98,7 @@ final class RedisStrings {
         if (type == null || type.equals(COUNTER)) {
             return (Long) Objects.requireNonNull(space.call(COUNTER, key, "add", amount));
         }
-        byte[] held = read(space, key);
+        byte[] held = Scalars.digitsOf(find(space, key));
         long sum = Scalars.sum(held == null ? 0 : Scalars.integer(held), amount);
         write(space, key, sum);
         return sum;

@@ -71,6 +71,13 @@ public final class Scalars {
         throw new RedisError("WRONGTYPE the value is not a string or a number: use MUSTER.CALL");
     }
 
+    /** As {@link #toBytes}, for a value that is to be parsed. One that is too long for a number is not copied, and gives no digits. */
+    static byte @Nullable [] digitsOf(@Nullable Object value) {
+        return value instanceof Encoded encoded && encoded.stringLength() > LONGEST_DECIMAL
+                ? new byte[0]
+                : toBytes(value);
+    }
+
     /** Of what {@link #toBytes} gives, or 0 for null. */
     static int lengthOf(@Nullable Object value) {
         if (value instanceof Encoded encoded && encoded.stringLength() >= 0) {
@@ -106,7 +113,7 @@ public final class Scalars {
      * @param otherwise the error for a value that is no number
      */
     static Object sum(@Nullable Object stored, Supplier<BigDecimal> given, String otherwise, LogRules rules) {
-        byte[] digitsHeld = toBytes(stored);
+        byte[] digitsHeld = digitsOf(stored);
         BigDecimal held = digitsHeld == null ? BigDecimal.ZERO : decimal(digitsHeld, otherwise);
         BigDecimal amount = given.get();
         boolean staysDouble =

@@ -121,6 +121,21 @@ class RedisCallTest {
     }
 
     @Test
+    void aLongStringIsNotCopiedToBeMeasuredOrRefusedAsANumber() {
+        group.send(generated(2, 1).call("value", "{k}v", "set", "1".repeat(1_000_000)));
+        group.send(generated(2, 2).call("map", "k", "set", "f", "1".repeat(1_000_000)));
+        ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = thread.getCurrentThreadAllocatedBytes();
+
+        for (int i = 0; i < 100; i++) {
+            assertThat(run("STRLEN {k}v", "INCR {k}v", "INCRBYFLOAT {k}v 1", "HINCRBY k f 1", "HINCRBYFLOAT k f 1"))
+                    .matches(":1000000 (-ERR[^-]* is not an?[^-]*){4}");
+        }
+        // Any one of them would take 100 MB.
+        assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(50_000_000);
+    }
+
+    @Test
     void aValueThatIsTooLongToReturnIsLeftAsItWas() {
         group.send(generated(2, 1).call("value", "k", "set", new byte[17 << 20]));
 
