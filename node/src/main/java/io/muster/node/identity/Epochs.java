@@ -246,7 +246,8 @@ public final class Epochs implements Peers.Header {
     public void noticeSync() {
         hasServed = hasServed || replicas.isAnyServing();
         if (own.isDurable()) {
-            if (own.durableWrites() != ownWritesTold) {
+            // In a cluster of one, a client that had met a stray copy would take the true folder for an old one.
+            if (own.durableWrites() != ownWritesTold && (map.get().members().size() > 1 || replicas.isAnyServing())) {
                 ownWritesTold = own.durableWrites();
                 progress.onDurable(self, own.epoch(), ownWritesTold);
             }

@@ -3,13 +3,20 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.protocol.Operation;
 import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.kernel.World;
 import org.junit.jupiter.api.Test;
 
-class SoleVoterTest {
+class SoleVoterTest extends Story {
+    @Override
+    Setup setup() {
+        return new Setup(1);
+    }
+
     @Test
     void aSoleVoterDoesNotLeadATermThatAPowerLossCouldMakeItLeadAgain() {
         World world = new World(1, null);
@@ -25,5 +32,23 @@ class SoleVoterTest {
 
     private static boolean leads(Machine machine) {
         return machine.replica(0).orElseThrow().primary() == machine.id();
+    }
+
+    @Test
+    void aCopyThatNeverServedDoesNotTurnAClientAgainstTheOriginal() {
+        add(1);
+        a.crash();
+        Machine copy = cluster.copyToNewMachine(a);
+        a.start();
+        world.runFor(SECOND);
+        copy.start();
+        world.runFor(SECOND / 10);
+
+        SimulatedClient client = clientOf(copy);
+        assertThat(resultOf(client.follow(client.muster().readAsync(Operation.NODE_TYPE, "self", "map")))
+                        .isOk())
+                .isTrue();
+        copy.abandon();
+        assertReturns(client.call(GET), 1);
     }
 }
