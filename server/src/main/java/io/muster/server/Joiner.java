@@ -2,6 +2,7 @@ package io.muster.server;
 
 import io.muster.client.Muster;
 import io.muster.client.MusterException;
+import io.muster.node.identity.Founder;
 import io.muster.node.identity.NodeIdentity;
 import io.muster.placement.directory.Joining;
 import io.muster.placement.map.ClusterMap;
@@ -55,7 +56,7 @@ final class Joiner {
         }
     }
 
-    /** One attempt, in which only the directory's own word counts. Null if it did not answer. */
+    /** One attempt, in which only the directory's own word counts, if it can give one without this node. Null if it did not answer. */
     @Nullable
     NodeIdentity joinIfAdmitted() {
         try (Muster member = clientOf(members)) {
@@ -99,7 +100,9 @@ final class Joiner {
         } catch (MusterException e) {
             // This gives it a number and no vote. `status` can then show that its disk is lost, and what to do.
             Joining former = Joining.fromMap(map, address);
-            if (former == null || !mayGoByMap || e.status() == Status.DENIED) {
+            if (former == null
+                    || !(mayGoByMap || Founder.joinsByMap(map, former.node()))
+                    || e.status() == Status.DENIED) {
                 throw e;
             }
             return former;

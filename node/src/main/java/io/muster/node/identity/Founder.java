@@ -3,10 +3,12 @@ package io.muster.node.identity;
 import io.muster.node.identity.FoundingStatement.Founded;
 import io.muster.node.identity.FoundingStatement.Waiting;
 import io.muster.placement.map.ClusterMap;
+import io.muster.placement.map.GroupPlacement;
 import io.muster.placement.map.Member;
 import io.muster.protocol.ByteReader;
 import io.muster.protocol.ByteWriter;
 import io.muster.protocol.MalformedException;
+import io.muster.state.core.Slots;
 import io.muster.storage.Store;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +91,15 @@ public final class Founder {
     public static byte[] statementOf(NodeIdentity identity, Store.Contents contents) {
         return contents.records()
                 .getOrDefault(FOUNDED_KEY, new Founded(identity.map().clusterId(), List.of()).encode());
+    }
+
+    /** A late founder waits for the directory to admit it, unless that may have under three voters, and so needs this one. */
+    public static boolean joinsByMap(ClusterMap map, int node) {
+        GroupPlacement directory = map.group(Slots.DIRECTORY);
+        return directory != null
+                && directory.target().contains(node)
+                && (directory.target().size() < ClusterMap.REPLICAS
+                        || (directory.moving() && directory.leaving().isEmpty()));
     }
 
     /** What this founder tells the others. */

@@ -95,7 +95,9 @@ final class FirstStart {
             Founder.Outcome outcome = founder.endPoll(statements);
             if (outcome == Founder.Outcome.HAS_IDENTITY) {
                 onceSynced(machine::restart);
-            } else if (outcome == Founder.Outcome.TOO_LATE && cluster.health().primaryOf(Slots.DIRECTORY) >= 0) {
+            } else if (outcome == Founder.Outcome.TOO_LATE
+                    && (cluster.health().primaryOf(Slots.DIRECTORY) >= 0
+                            || Founder.joinsByMap(cluster.newestMap(), machine.id()))) {
                 cluster.world().count(machine, "founder came too late, and joined");
                 join(cluster.newestMap());
             } else {

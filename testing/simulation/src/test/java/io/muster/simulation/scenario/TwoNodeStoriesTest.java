@@ -8,12 +8,14 @@ import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The group has only A and B for voters, so each is the sole witness of the other's disk. */
 class TwoNodeStoriesTest extends Story {
     @Override
     Setup setup() {
-        return new Setup(2).groups(1, 2);
+        return new Setup(2).groups(1, 2).foundersMeet();
     }
 
     @Test
@@ -29,10 +31,14 @@ class TwoNodeStoriesTest extends Story {
         assertNoAnswerFor(20 * SECOND, send(GET));
     }
 
-    @Test
-    void anEmptiedFolderIsRefilledOnTheOperatorsWord() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anEmptiedFolderIsRefilledOnTheOperatorsWord(boolean preparedAgain) {
         add(5);
         wipe(a);
+        if (preparedAgain) {
+            a.wipeAndInit();
+        }
         a.start();
         Answer read = send(GET);
         assertNoAnswerFor(10 * SECOND, read);
