@@ -136,6 +136,10 @@ public final class Gate {
         return ofAttempt == attempt && isRestoring() && number == lastBatch + 1;
     }
 
+    boolean hasLoaded(long ofAttempt, long number) {
+        return ofAttempt == attempt && stage == Stage.LOADING && number <= lastBatch;
+    }
+
     int fragmentBytes() {
         return fragments.length;
     }

@@ -8,6 +8,7 @@ import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The methods of {@code $range} behind an operator's commands. Each can be repeated, and gives a map that holds the
@@ -40,6 +41,18 @@ public record OperatorMethods(CallHook hook, Gate gate, PieceLoader loader) {
             return refusal.result();
         } catch (MalformedException e) {
             return Status.BAD_ARGUMENT.result("bad arguments for '" + method + "': " + e.getMessage());
+        }
+    }
+
+    /** The answer to a copy of a batch that has been loaded, or null for any other call. */
+    byte @Nullable [] answerToCopy(CallView call) {
+        ByteReader in = new ByteReader(call.bytes(), call.argumentsOffset(), call.argumentsLength());
+        try {
+            return call.method().toString().equals("restore-load") && gate.hasLoaded(number(in), number(in))
+                    ? Values.result(Map.of("end", loader.end()))
+                    : null;
+        } catch (MalformedException _) {
+            return null;
         }
     }
 

@@ -153,6 +153,13 @@ public final class StateMachine implements GroupState {
     @Override
     public boolean answerRetry(Envelope envelope, Replies replies) {
         CallView call = envelope.call();
+        byte[] loaded = gate.isRestoring() && RangeMethods.handles(call) && refusalOf(envelope) == null
+                ? rangeMethods(envelope).others().answerToCopy(call)
+                : null;
+        if (loaded != null) {
+            envelope.answer(loaded, replies);
+            return true;
+        }
         if (call.kind() == CallHeader.UNRECORDED
                 || RangeMethods.handles(call)
                 || (call.isWithdrawal() && !call.asksToLapse())) {
