@@ -104,12 +104,13 @@ a linearization ran out of room are left out, as one did without any bug.
 | A replaced peer's testimony is kept | 1 | |
 | Nobody waits for objections | 1 | |
 | A lost replica's word counts | 0, but 1 in `ReplicaTest` | 0 |
-| A late founder founds all the same | 0 | |
-| The receiver's epoch is not checked | 0 | |
+| A late founder founds all the same | 1 | |
+| The receiver's epoch is not checked | 1 | |
 
 Random seeds are the weaker guard here: most of these bugs need a move, a restart and a partition in one order, and three of the
 stories were written or sharpened because a bug had gone unnoticed. In whole nodes, epochs hide the two bugs that are third and second
-from last. The last needs two processes at one address, which the simulator does not have.
+from last. So the late founder's story keeps it from its peers. The last needs two processes at one address, which the simulator does not have, so its
+story changes the receiver's epoch in packets that it has held back.
 
 ## Starting over takes a vote
 

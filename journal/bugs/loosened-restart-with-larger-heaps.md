@@ -5,5 +5,5 @@
 **How it showed.** In one seed of seven, 15 s without progress had every node restarted with a larger heap, whatever the cause. A hang that a restart
 clears could not fail those seeds.
 
-**Put back.** The nodes' limit is raised while they run. That happens only if a call was refused for want of room during those 15 s, or if some node holds
-more than its limit, or would once it had caught up. Any other stall fails the seed.
+**Put back.** The nodes' limit is raised while they run. That happens only if a replica was full or a call was refused for want of room during those 15 s, or if some node
+would hold more than its limit once it had caught up. Any other stall fails the seed.

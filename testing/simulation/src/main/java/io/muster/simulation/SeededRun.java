@@ -9,6 +9,7 @@ import io.muster.simulation.cluster.Cluster;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.RunningNode;
 import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.fault.Fault;
 import io.muster.simulation.fault.Nemesis;
 import io.muster.simulation.fault.OldFolders;
@@ -19,10 +20,12 @@ import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
+import io.muster.simulation.workload.Backup;
 import io.muster.simulation.workload.Crowds;
 import io.muster.simulation.workload.PermitContests;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
+import io.muster.simulation.workload.Restoration;
 import io.muster.simulation.workload.ShortNamespace;
 import io.muster.simulation.workload.Stampedes;
 import io.muster.simulation.workload.TaskRun;
@@ -30,9 +33,11 @@ import io.muster.simulation.workload.TrainingRun;
 import io.muster.simulation.workload.UserTypeCalls;
 import io.muster.simulation.workload.Workload;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed's story: a cluster, work and faults are drawn; the faults stop; the work must finish; all is checked. */
@@ -52,6 +57,11 @@ public final class SeededRun {
     private final Dice dice;
     private final Dice permitsDice;
     private final boolean hasSemaphores;
+    private final boolean endsWithRestore;
+
+    /** If there is one, restoring it is all the work. */
+    private final @Nullable Backup backup;
+
     private final Setup setup;
     private final boolean shortOfMemory;
     private final Cluster cluster;
@@ -67,17 +77,29 @@ public final class SeededRun {
             Tally tally,
             @Nullable Throwable violation) {}
 
-    private SeededRun(World world, long seed, boolean otherWay) {
+    private SeededRun(World world, long seed, boolean otherWay, @Nullable Backup backup) {
         this.world = world;
+        this.backup = backup;
         this.dice = world.newDice();
         permitsDice = new Dice(seed + PERMITS_SALT);
         hasSemaphores = permitsDice.chance(0.25) != otherWay;
         setup = Setup.draw(dice);
         Dice memoryDice = new Dice(~seed);
-        shortOfMemory = memoryDice.chance(0.15);
+        shortOfMemory = memoryDice.chance(0.15) && backup == null;
         if (shortOfMemory) {
             stateBytes = memoryDice.spread(8 << 10, 512 << 10);
             setup.stateLimit(() -> stateBytes);
+        }
+        if (memoryDice.chance(0.25) || backup != null) {
+            setup.keepTwins();
+        }
+        endsWithRestore = memoryDice.chance(0.06) && !shortOfMemory && backup == null;
+        if (memoryDice.chance(0.3)) {
+            int[] factors = IntStream.generate(() -> memoryDice.oneOf(1, 1, 2, 3, 8))
+                    .limit(8)
+                    .toArray();
+            setup.unequalHeaps(machine -> factors[machine % factors.length]);
+            world.count(Arrays.toString(factors), "unequal heaps");
         }
         world.note("setup", setup);
         this.cluster = new Cluster(world, setup);
@@ -102,7 +124,7 @@ public final class SeededRun {
         world.limitEvents(MOST_EVENTS);
         Throwable violation = null;
         try {
-            new SeededRun(world, seed, otherWay).play(favoured);
+            new SeededRun(world, seed, otherWay, null).play(favoured);
         } catch (RuntimeException | AssertionError | VirtualMachineError e) {
             violation = e;
         }
@@ -111,13 +133,26 @@ public final class SeededRun {
 
     private void play(List<Fault> favoured) {
         long turmoil = dice.nextLong(3 * SECOND, 10 * SECOND);
-        startWork(turmoil);
+        if (backup == null) {
+            startWork(turmoil);
+        } else {
+            workloads.add(new Restoration(cluster, backup));
+        }
         auditRegularly();
         world.runFor(dice.nextLong(500 * MILLISECOND));
         Nemesis nemesis = new Nemesis(cluster, favoured);
+        if (backup != null) {
+            nemesis.keepRepairable();
+        }
         world.runFor(turmoil);
         world.note("nemesis", "stops");
         nemesis.stop();
+        if (!world.pollUntil(() -> !nemesis.isSoleVoterHarmed(), 100 * MILLISECOND, REFUSAL_WATCHED_FOR)) {
+            world.count("cluster", "refused calls after its only voter's disk was harmed");
+            cluster.history().check();
+            cluster.compareReplicas();
+            return;
+        }
         StatusAdvice advice = new StatusAdvice(cluster, nemesis);
         if (shortOfMemory) {
             await(
@@ -149,15 +184,27 @@ public final class SeededRun {
                 () -> cluster.members().stream()
                         .noneMatch(machine -> cluster.newestMap().hasRemoved(machine.id())));
         cluster.compareReplicas();
-        if (dice.chance(0.1)) {
+        if (endsWithRestore) {
+            nemesis.dismissOperator();
+            restoreIntoNewCluster(favoured);
+        } else if (dice.chance(0.1)) {
             if (mayGiveMoreRoom) {
                 giveMoreRoom();
+                world.runFor(SECOND); // The replicas have yet to offer it.
             }
             new Recreation(cluster).play();
         } else if (!shortOfMemory && dice.chance(0.2)) {
             nemesis.dismissOperator();
             new OldFolders(cluster, dice.split()).play();
         }
+    }
+
+    /** The new cluster is drawn afresh, and has faults of its own. */
+    private void restoreIntoNewCluster(List<Fault> favoured) {
+        Backup taken = new Backup(cluster, dice.split());
+        cluster.liveClients().forEach(SimulatedClient::kill);
+        cluster.machines().forEach(Machine::crash);
+        new SeededRun(world, dice.nextLong(), false, taken).play(favoured);
     }
 
     private void finishWork() {
@@ -183,8 +230,10 @@ public final class SeededRun {
         stateBytes = Setup.USUAL_STATE_BYTES;
     }
 
-    private long refusalsForRoom() {
-        return world.tally().of("answer FULL") + world.tally().of("answer NO_ROOM (unknown)");
+    private long shortages() {
+        return world.tally().of(Cluster.REPLICA_FULL)
+                + world.tally().of("answer FULL")
+                + world.tally().of("answer NO_ROOM (unknown)");
     }
 
     /** Whether some node holds more than its limit, or would once it had caught up with its groups. */
@@ -196,7 +245,7 @@ public final class SeededRun {
                     .filter(group -> group.nodes().contains(machine.id()))
                     .mapToLong(group -> health.bytesOf(group.id()))
                     .sum();
-            return node != null && (node.status().full() || due > stateBytes);
+            return node != null && (node.status().full() || due > stateBytes * setup.heapFactorOf(machine));
         });
     }
 
@@ -251,10 +300,10 @@ public final class SeededRun {
     private void await(String what, BooleanSupplier goal) {
         long end = world.now() + PROGRESS_LIMIT + (mayGiveMoreRoom ? STALL : 0);
         while (mayGiveMoreRoom && world.now() < end) {
-            long refusals = refusalsForRoom();
+            long before = shortages();
             if (world.pollUntil(goal, 100 * MILLISECOND, STALL)) {
                 return;
-            } else if (refusalsForRoom() > refusals || isAnyNodeFull()) {
+            } else if (shortages() > before || isAnyNodeFull()) {
                 giveMoreRoom();
             }
         }

@@ -63,6 +63,10 @@ class SeedsTest {
         Set<String> paths = new TreeSet<>(List.of(
                 "combined contributions parked",
                 "digests compared",
+                "twin compared",
+                "unequal heaps",
+                "backup restored",
+                "disk harmed while a group may have under three voters",
                 "given more room",
                 "rerun finished with no deadline",
                 "died in the middle of a write",

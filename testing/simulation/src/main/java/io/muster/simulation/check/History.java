@@ -107,6 +107,14 @@ public final class History {
         namespace(namespace).shortages.putIfAbsent(new SeenShortage(allreduce, cause, shortage), ++clock);
     }
 
+    public List<ModelRequest> looksAtEveryObject(long namespace) {
+        return namespace(namespace).calls.values().stream()
+                .map(attempts -> attempts.getFirst().request())
+                .map(request -> ModelRequest.lookAt(request.type(), request.name()))
+                .distinct()
+                .toList();
+    }
+
     private Namespace namespace(long generation) {
         return namespaces.computeIfAbsent(generation, _ -> new Namespace());
     }

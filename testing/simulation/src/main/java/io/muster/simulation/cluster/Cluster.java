@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Machines that run real nodes, the network between them, and the history of the clients that use them. */
 public final class Cluster {
+    /** What the tally calls an entry that was made while some replica of its group had no room. */
+    public static final String REPLICA_FULL = "entry of a full group applied";
+
     private final World world;
     private final Setup setup;
     private final Dice dice;
@@ -199,6 +202,19 @@ public final class Cluster {
                 machine.audit().compare(node);
             }
         }
+    }
+
+    /** A state that is loaded from a snapshot of the primary's. Null while there is no primary, or it has a snapshot open. */
+    public @Nullable GroupState copyOf(int group) {
+        int primary = health().primaryOf(group);
+        RunningNode node = primary < 0 ? null : machineOf(primary).running();
+        return node == null
+                ? null
+                : node.node().replicas().stream()
+                        .filter(replica -> replica.id() == group)
+                        .findAny()
+                        .map(replica -> WatchedStates.copyOf(replica.state()))
+                        .orElse(null);
     }
 
     public void tallyEvents() {

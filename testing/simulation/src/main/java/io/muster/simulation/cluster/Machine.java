@@ -13,6 +13,7 @@ import io.muster.placement.map.ReplicaReport;
 import io.muster.simulation.kernel.Dice;
 import io.muster.simulation.kernel.SimulatedProcess;
 import io.muster.simulation.kernel.World;
+import io.muster.state.api.GroupState;
 import io.muster.storage.Store;
 import io.muster.storage.StoreThreads;
 import io.muster.storage.log.LogStore;
@@ -101,6 +102,14 @@ public final class Machine {
 
     boolean canRunCode() {
         return canRunCode;
+    }
+
+    GroupState.Factory statesForReading() {
+        return cluster.statesForReading();
+    }
+
+    boolean keepsTwins() {
+        return cluster.setup().keepsTwins;
     }
 
     WatchedAllreduces allreduces() {

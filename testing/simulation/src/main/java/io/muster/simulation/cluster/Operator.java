@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Changes a cluster by the same calls as the command line, and insists until each has an answer. */
 public final class Operator {
@@ -96,18 +97,24 @@ public final class Operator {
 
     /** Calls a {@code $range} method on each group of data in turn. */
     public void changeEveryGroup(String method, List<Object> arguments, Runnable then) {
-        changeGroupsFrom(0, method, arguments, then);
+        changeGroups(0, Slots.COUNT, method, _ -> arguments, then);
     }
 
-    private void changeGroupsFrom(long slot, String method, List<Object> arguments, Runnable then) {
-        if (slot == Slots.COUNT) {
+    /** The same for the groups that own these slots, with arguments by each group's first slot. */
+    public void changeGroups(
+            long slot, long endSlot, String method, IntFunction<List<Object>> arguments, Runnable then) {
+        if (slot >= endSlot) {
             then.run();
             return;
         }
         insist(
-                muster -> muster.callAsync(Operation.RANGE_TYPE, Long.toString(slot), method, arguments.toArray())
+                muster -> muster.callAsync(
+                                Operation.RANGE_TYPE,
+                                Long.toString(slot),
+                                method,
+                                arguments.apply((int) slot).toArray())
                         .thenApply(fields -> ((Map<?, ?>) requireNonNull(fields)).get("end")),
-                end -> changeGroupsFrom(required(end).number(), method, arguments, then));
+                end -> changeGroups(required(end).number(), endSlot, method, arguments, then));
     }
 
     private void insist(Function<Muster, CompletableFuture<?>> call, Consumer<ModelResult> then) {

@@ -76,7 +76,7 @@ public final class RunningNode {
                 machine::wallClockMillis,
                 dice.split(),
                 states);
-        this.node = new Node(identity, contents, cluster.setup().node, environment);
+        this.node = new Node(identity, contents, cluster.setup().nodeOn(machine), environment);
         for (int i = 0; i < cluster.setup().relays; i++) {
             relays.add(new RelayThread());
         }

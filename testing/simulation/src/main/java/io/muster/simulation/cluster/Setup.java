@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -52,10 +53,13 @@ public final class Setup {
     /** If not, the founders start as if they had already agreed on an id. */
     boolean foundersMeet;
 
+    boolean keepsTwins;
+
     private final List<ObjectType> moreTypes = new ArrayList<>();
     NodeSettings node = NodeSettings.defaults(MEMORY_BYTES);
     StoreSettings store = StoreSettings.defaults();
     private JunctionSettings junctions = node.junctions();
+    private IntUnaryOperator heapFactors = _ -> 1;
     private int groups;
     private int replicas = ClusterMap.REPLICAS;
     private IntFunction<String> zones = _ -> "";
@@ -195,6 +199,33 @@ public final class Setup {
         return this;
     }
 
+    /** Multiplies each machine's budgets, and the log that sets off its snapshots, so that replicas save at different points. */
+    public Setup unequalHeaps(IntUnaryOperator factorOfMachine) {
+        heapFactors = factorOfMachine;
+        return this;
+    }
+
+    public int heapFactorOf(Machine machine) {
+        return heapFactors.applyAsInt(machine.index());
+    }
+
+    NodeSettings nodeOn(Machine machine) {
+        NodeSettings least = node;
+        int factor = heapFactorOf(machine);
+        return new NodeSettings(
+                least.timing(),
+                () -> factor * least.stateBytes(),
+                factor * least.keptLogBytes(),
+                factor * least.queuedBytes(),
+                least.deferredEntryBytes(),
+                factor * least.snapshotAfterBytes(),
+                least.diskReserveBytes(),
+                least.auditMillis(),
+                least.forgetAfterMillis(),
+                least.junctions(),
+                least.housekeeping());
+    }
+
     GroupState.Factory states(CodeThread codeThread, BooleanSupplier canRunCode) {
         return new GroupStates(
                 Stream.of(BuiltInTypes.all(), SystemTypes.all(), moreTypes)
@@ -211,6 +242,12 @@ public final class Setup {
 
     Member member(int id, int machine, String address) {
         return Member.of(id, address, "", "", zones.apply(machine), "");
+    }
+
+    /** Each replica then has a twin, which is loaded from its snapshot at every audit, and must equal it at the next. */
+    public Setup keepTwins() {
+        keepsTwins = true;
+        return this;
     }
 
     public Setup foundersMeet() {

@@ -44,7 +44,7 @@ final class WatchedAllreduces {
         @Override
         public void apply(Invocation call) {
             if (call.method().equals("fail")) {
-                noteRefusal(copyOf(call.arguments()));
+                noteRefusal(WatchedStates.unread(call.arguments()));
             }
             long forgottenBelow = real.forgottenBelow();
             long bytes = real.bytes();
@@ -59,7 +59,7 @@ final class WatchedAllreduces {
 
         @Override
         public boolean onRefusal(ByteReader arguments, String cause, Context context) {
-            ByteReader unread = copyOf(arguments);
+            ByteReader unread = WatchedStates.unread(arguments);
             long forgottenBelow = real.forgottenBelow();
             long bytes = real.bytes();
             boolean failedRound = real.onRefusal(arguments, cause, context);
@@ -68,10 +68,6 @@ final class WatchedAllreduces {
                 noteForgetting(forgottenBelow, bytes, context);
             }
             return failedRound;
-        }
-
-        private static ByteReader copyOf(ByteReader in) {
-            return new ByteReader(in.array(), in.position(), in.remaining());
         }
 
         private void noteRefusal(ByteReader arguments) {

@@ -17,6 +17,7 @@ import io.muster.state.records.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a node's group states, tells the simulator what happens to them, and lets it take their digests. */
@@ -103,11 +104,26 @@ final class WatchedStates implements GroupState.Factory {
         if (watched.snapshotOpen) {
             return OptionalLong.empty();
         }
-        GroupState.Snapshot snapshot = watched.state.freeze();
-        while (snapshot.nextChunk() != null) {
-            // Only the digest is wanted.
+        return OptionalLong.of(watched.audit());
+    }
+
+    /** Null while the node has a snapshot of its own open. */
+    static @Nullable GroupState copyOf(GroupState state) {
+        Watched watched = (Watched) state;
+        return watched.snapshotOpen ? null : watched.copy();
+    }
+
+    static ByteReader unread(ByteReader in) {
+        return new ByteReader(in.array(), in.position(), in.remaining());
+    }
+
+    /** Returns the digest. */
+    private static long save(GroupState state, Consumer<byte[]> chunks) {
+        GroupState.Snapshot snapshot = state.freeze();
+        for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+            chunks.accept(chunk);
         }
-        return OptionalLong.of(snapshot.digest());
+        return snapshot.digest();
     }
 
     private void reportShortages(Envelope envelope) {
@@ -135,12 +151,41 @@ final class WatchedStates implements GroupState.Factory {
         private final GroupState state;
         private boolean snapshotOpen;
 
+        /** Loaded from a snapshot at the last audit, and given every entry since. */
+        private @Nullable GroupState twin;
+
         Watched(GroupState state) {
             this.state = state;
         }
 
+        long audit() {
+            long digest = save(state, _ -> {});
+            if (twin != null) {
+                if (save(twin, _ -> {}) != digest) {
+                    throw new Violation("group " + start() + " on " + machine
+                            + " differs from a twin that was loaded from its snapshot");
+                }
+                machine.count("twin compared");
+            }
+            twin = machine.keepsTwins() ? copy() : null;
+            return digest;
+        }
+
+        GroupState copy() {
+            Restorer restorer = machine.statesForReading().restorer();
+            save(state, restorer::add);
+            return restorer.finish();
+        }
+
+        private void onTwin(Consumer<GroupState> step) {
+            if (twin != null) {
+                step.accept(twin);
+            }
+        }
+
         @Override
         public void apply(Envelope envelope, boolean full, Replies replies) {
+            onTwin(other -> other.apply(envelope, full, Replies.NONE));
             reportBeginning(envelope);
             long waiters = state.view().waiterCount();
             state.apply(envelope, full, replies);
@@ -157,6 +202,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public Combined applyCombined(List<Envelope> members, ByteReader total, boolean full, Replies replies) {
+            onTwin(other -> other.applyCombined(members, unread(total), full, Replies.NONE));
             members.forEach(WatchedStates.this::reportBeginning);
             long waiters = state.view().waiterCount();
             Combined outcome = state.applyCombined(members, total, full, replies);
@@ -178,6 +224,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public boolean applyFold(List<Envelope> members, boolean full, Replies replies) {
+            onTwin(other -> other.applyFold(members, full, Replies.NONE));
             return state.applyFold(members, full, replies);
         }
 
@@ -202,11 +249,13 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void applyOutcomes(ByteReader rounds, Replies replies) {
+            onTwin(other -> other.applyOutcomes(unread(rounds), Replies.NONE));
             state.applyOutcomes(rounds, replies);
         }
 
         @Override
         public GroupState splitOff(int slot) {
+            onTwin(other -> other.splitOff(slot));
             machine.reached(Moment.SPLIT);
             return new Watched(state.splitOff(slot));
         }
@@ -264,6 +313,7 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void advance(long elapsedMillis, long clusterTime, Replies replies) {
+            onTwin(other -> other.advance(elapsedMillis, clusterTime, Replies.NONE));
             if (!Replies.NONE.equals(replies)) {
                 machine.applyingAsPrimary(start());
             }
@@ -282,6 +332,10 @@ final class WatchedStates implements GroupState.Factory {
 
         @Override
         public void allow(Room room) {
+            onTwin(other -> other.allow(room));
+            if (room.isFull()) {
+                machine.count(Cluster.REPLICA_FULL);
+            }
             state.allow(room);
         }
     }

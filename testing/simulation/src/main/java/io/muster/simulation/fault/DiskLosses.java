@@ -17,11 +17,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows which nodes may be running on a wrong folder, until they have recovered. With one such node every promise must
- * hold. With two the cluster may refuse calls for good, but must still give no wrong answer.
+ * hold. With two, or if it is a group's only voter, the cluster may refuse calls for good, but must still give no wrong answer.
  */
 final class DiskLosses {
     private final Cluster cluster;
@@ -33,7 +34,14 @@ final class DiskLosses {
     private final Map<Integer, Long> firstEpochAtRollBack = new HashMap<>();
 
     private final boolean foundedWithThree;
+    private final boolean foundedAlone;
+
+    /** That mostly ends a run's work, so few runs do it. */
+    private final boolean harmsSoleVoters;
+
     private List<Integer> harmed = List.of();
+    private boolean isSoleVoterHarmed;
+    private boolean keepsRepairable;
     private boolean reserved;
     private boolean watching = true;
     private @Nullable Runnable nextInLine;
@@ -42,6 +50,8 @@ final class DiskLosses {
         this.cluster = cluster;
         this.dice = dice;
         this.foundedWithThree = cluster.members().size() >= ClusterMap.REPLICAS;
+        foundedAlone = cluster.members().size() == 1;
+        harmsSoleVoters = foundedAlone && dice.chance(0.3);
         watchForStartOvers();
     }
 
@@ -64,12 +74,55 @@ final class DiskLosses {
                 && !reserved
                 && (cluster.haveFoundersMet() || wanted.stream().noneMatch(machine -> machine.id() == 0))
                 && wanted.stream().allMatch(machine -> machine.id() >= 0)
-                && isEverythingReplicated();
+                && mayHarm(wanted);
         if (granted) {
+            isSoleVoterHarmed = isSoleVoter(wanted.getFirst().id());
+            if (!isEverythingReplicated()) {
+                cluster.world().count(wanted, "disk harmed while a group may have under three voters");
+            }
             harmed = wanted.stream().map(Machine::id).toList();
             watchRecovery();
         }
         return granted;
+    }
+
+    /** Two wrong folders give no wrong answer only where a third replica is left. */
+    private boolean mayHarm(List<Machine> wanted) {
+        return wanted.size() > 1
+                ? !keepsRepairable && isEverythingReplicated()
+                : (!keepsRepairable && harmsSoleVoters)
+                        || !isSoleVoter(wanted.getFirst().id());
+    }
+
+    /** The founder of a cluster of one, until another node's replica of each group has seen a second voter committed. */
+    private boolean isSoleVoter(int node) {
+        return foundedAlone
+                && node == 0
+                && !cluster.newestMap().groups().stream().allMatch(group -> hasSecondVoter(group.id()));
+    }
+
+    private boolean hasSecondVoter(int group) {
+        return cluster.members().stream()
+                .filter(machine -> machine.id() != 0)
+                .map(Machine::running)
+                .filter(Objects::nonNull)
+                .flatMap(running -> running.node().replicas().stream())
+                .anyMatch(held -> held.id == group
+                        && held.hasState()
+                        && held.replica
+                                        .log()
+                                        .membershipAt(held.commitIndex())
+                                        .voters()
+                                        .size()
+                                > 1);
+    }
+
+    void keepRepairable() {
+        keepsRepairable = true;
+    }
+
+    boolean isSoleVoterHarmed() {
+        return isSoleVoterHarmed;
     }
 
     /** From the moment that the task runs, no disk is harmed until {@link #endReservation}. Null withdraws a task. */
@@ -182,6 +235,7 @@ final class DiskLosses {
                 cluster.world()
                         .count(harmed, areTwoHarmed() ? "recovered from two lost disks" : "recovered from a lost disk");
                 harmed = List.of();
+                isSoleVoterHarmed = false;
                 writtenAtRecovery.clear();
                 onceNoneIsHarmed(nextInLine);
             } else {

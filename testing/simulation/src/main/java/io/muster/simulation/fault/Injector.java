@@ -32,7 +32,7 @@ final class Injector {
     private final Cluster cluster;
     private final World world;
     private final Dice dice;
-    private final DiskLosses diskLosses;
+    final DiskLosses diskLosses;
     private final FolderSlips slips;
     private final long longest;
     private final Set<Runnable> undos = new LinkedHashSet<>();
@@ -155,8 +155,9 @@ final class Injector {
         }
     }
 
+    /** On the only founder, that is the way to make a new cluster. */
     private void wipeAndInit(Machine machine) {
-        if (cluster.isFounderInPlace(machine)) {
+        if (cluster.isFounderInPlace(machine) && !diskLosses.isSoleVoterHarmed()) {
             machine.wipeAndInit();
         }
     }

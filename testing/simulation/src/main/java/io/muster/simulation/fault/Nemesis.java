@@ -76,6 +76,16 @@ public final class Nemesis {
         return harmedNodes().size() > 1;
     }
 
+    /** If so, it may as well, and nothing need be left to salvage. */
+    public boolean isSoleVoterHarmed() {
+        return injector.diskLosses.isSoleVoterHarmed();
+    }
+
+    /** From now on, it harms no more disks than the cluster must recover from. */
+    public void keepRepairable() {
+        injector.diskLosses.keepRepairable();
+    }
+
     List<Integer> harmedNodes() {
         return injector.harmedNodes();
     }

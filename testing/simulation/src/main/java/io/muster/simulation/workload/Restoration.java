@@ -1,0 +1,132 @@
+package io.muster.simulation.workload;
+
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.muster.placement.map.GroupPlacement;
+import io.muster.protocol.ByteWriter;
+import io.muster.simulation.cluster.Cluster;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.kernel.Dice;
+import io.muster.simulation.kernel.Violation;
+import io.muster.state.core.Slots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
+public final class Restoration implements Workload {
+    private static final long ATTEMPT = 1;
+
+    private final Cluster cluster;
+    private final Backup backup;
+    private final Dice dice;
+    private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
+    private int lanesLoaded;
+    private boolean restored;
+    private boolean finishing;
+    private int compared;
+
+    /** The slots that one group had at the start. Should it split, each batch goes to every part. */
+    private record Lane(int start, int end, List<List<Piece>> batches) {}
+
+    private record Piece(int start, int end, ByteWriter bytes) {}
+
+    public Restoration(Cluster cluster, Backup backup) {
+        this.cluster = cluster;
+        this.backup = backup;
+        dice = cluster.world().newDice();
+        cluster.newestMap()
+                .groups()
+                .forEach(group -> lanes.put(group.id(), new Lane(group.id(), group.end(), new ArrayList<>())));
+        cutIntoBatches(dice.spread(4 << 10, 128 << 10));
+        changeAll(
+                "restore-begin",
+                List.of(ATTEMPT, "simulated"),
+                () -> lanes.values().forEach(lane -> load(lane, 0)));
+    }
+
+    private void cutIntoBatches(long batchBytes) {
+        backup.unpackTo((start, end, piece) -> {
+            for (int slot = start; slot < end; ) {
+                Lane lane = requireNonNull(lanes.floorEntry(slot)).getValue();
+                if (lane.batches.isEmpty()
+                        || lane.batches.getLast().stream()
+                                        .mapToLong(other -> other.bytes.size())
+                                        .sum()
+                                >= batchBytes) {
+                    lane.batches.add(new ArrayList<>());
+                }
+                lane.batches.getLast().add(new Piece(start, end, new ByteWriter().raw(piece.toArray())));
+                slot = lane.end;
+            }
+        });
+    }
+
+    /** It dawdles, so that faults and snapshots come between its batches. */
+    private void load(Lane lane, int sent) {
+        if (sent < lane.batches.size()) {
+            IntFunction<List<Object>> arguments =
+                    slot -> List.of(ATTEMPT, sent + 1, bytesFor(slot, lane.batches.get(sent)), true);
+            cluster.world()
+                    .after(
+                            dice.nextLong(8 * SECOND / lane.batches.size()),
+                            () -> cluster.operator()
+                                    .changeGroups(
+                                            lane.start,
+                                            lane.end,
+                                            "restore-load",
+                                            arguments,
+                                            () -> load(lane, sent + 1)));
+        } else if (++lanesLoaded == lanes.size()) {
+            changeAll("restore-finish", List.of(ATTEMPT), () -> {
+                restored = true;
+                compareIfDue();
+            });
+        }
+    }
+
+    /** The command sends every part all of it, which on a tiny queue would take minutes. */
+    private byte[] bytesFor(int slot, List<Piece> batch) {
+        GroupPlacement group = cluster.newestMap().groupOwning(slot);
+        ByteWriter out = new ByteWriter();
+        batch.stream()
+                .filter(piece -> piece.start < group.end() && piece.end > group.id())
+                .forEach(piece -> out.raw(piece.bytes.toArray()));
+        return out.toArray();
+    }
+
+    private void changeAll(String method, List<Object> arguments, Runnable then) {
+        cluster.operator().changeGroups(0, Slots.DIRECTORY + 1, method, _ -> arguments, then);
+    }
+
+    @Override
+    public void finish() {
+        finishing = true;
+        compareIfDue();
+    }
+
+    private void compareIfDue() {
+        if (!restored || !finishing) {
+            return;
+        }
+        cluster.world().count("cluster", "backup restored");
+        SimulatedClient client = cluster.connect("client", null);
+        backup.reads.forEach((look, expected) -> client.follow(
+                        client.muster().readAsync(look.type(), look.name(), look.method()))
+                .then(found -> {
+                    if (!found.equals(expected)) {
+                        throw new Violation(
+                                look + " gave " + expected + " in the backup, and " + found + " after its restore");
+                    }
+                    compared++;
+                }));
+    }
+
+    @Override
+    public boolean isFinished() {
+        return compared == backup.reads.size();
+    }
+}
