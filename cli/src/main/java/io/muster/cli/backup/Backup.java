@@ -48,6 +48,10 @@ final class Backup implements AutoCloseable {
         health = view.health();
     }
 
+    long mapVersion() {
+        return view.map().version();
+    }
+
     Taken writeTo(Path file) throws IOException {
         Ranges ranges = new Ranges(muster.withDeadline(PAUSE_DEADLINE));
         // All that can be slow comes before the pause: finding the groups, connecting, and a first

@@ -19,7 +19,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "backup", description = "Writes all of a running cluster's data, as of one instant, to a file.")
 public final class BackupCommand implements Callable<Integer> {
-    private static final int ATTEMPTS = 5;
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofSeconds(2);
 
     @Parameters(
@@ -52,15 +51,17 @@ public final class BackupCommand implements Callable<Integer> {
     /** A failover, move or split at the wrong moment spoils an attempt. */
     private Backup.Taken take(Muster muster) throws IOException, InterruptedException {
         Survey survey = new Survey(cluster.addresses(), cluster::client, Survey.USUAL_TIMEOUT);
-        for (int attempt = 1; ; attempt++) {
+        BackupAttempts attempts = new BackupAttempts();
+        while (true) {
             try (Backup backup = new Backup(muster, survey.take(), cluster::client)) {
+                attempts.onMap(backup.mapVersion());
                 return backup.writeTo(file);
             } catch (CompletionException | MusterException | CommandFailure e) {
                 Throwable cause = e instanceof CompletionException ? Objects.requireNonNull(e.getCause()) : e;
                 boolean passing = cause instanceof MusterException call
                         ? call.status() != Status.DENIED
                         : cause instanceof CommandFailure;
-                if (!passing || attempt == ATTEMPTS) {
+                if (!passing || !attempts.onFailure()) {
                     throw e;
                 }
                 System.err.println("muster: starting again: " + cause.getMessage());
