@@ -7,6 +7,7 @@ import io.muster.node.env.Lane;
 import io.muster.node.env.NodeEnvironment;
 import io.muster.node.env.NodeSettings;
 import io.muster.node.identity.NodeIdentity;
+import io.muster.node.replica.FailedStarts;
 import io.muster.objects.BuiltInTypes;
 import io.muster.objects.core.ObjectType;
 import io.muster.placement.directory.SystemTypes;
@@ -28,6 +29,7 @@ import io.muster.server.redis.RedisPort;
 import io.muster.server.security.Security;
 import io.muster.state.GroupStates;
 import io.muster.types.CodeProcess;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +119,16 @@ public final class Server implements PeerNetwork.Receiver {
 
         folder = new Bootstrap(settings, listener).admitted(folder, nodeThread);
         NodeIdentity identity = Objects.requireNonNull(folder.identity());
-        Server server = new Server(settings, identity, folder, nodeThread, transport, sidePorts);
+        ByteBuffer startNote = folder.store().startNote();
+        Thread onSignal = new Thread(() -> FailedStarts.noteStop(startNote));
+        Runtime.getRuntime().addShutdownHook(onSignal);
+        Server server;
+        try {
+            server = new Server(settings, identity, folder, nodeThread, transport, sidePorts);
+        } catch (RuntimeException | Error e) {
+            Runtime.getRuntime().removeShutdownHook(onSignal); // Every later failure halts, which runs no hook.
+            throw e;
+        }
         List<RelayHost> relays = server.startThreads(settings.threads(), transport);
         listener.serve(relays, server.peers);
         server.serveSidePorts(sidePorts, relays, settings.location().address());

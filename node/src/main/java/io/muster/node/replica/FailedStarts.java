@@ -9,14 +9,15 @@ import java.util.TreeSet;
 
 /**
  * What earlier runs were doing when they died. A process that runs out of heap ends with no warning, so each step is noted
- * before it is taken. A kill looks the same, so one death proves nothing, and it takes a second of the same kind.
+ * before it is taken. A kill looks the same, so one death proves nothing, and it takes a second of the same kind straight after it.
  */
-final class FailedStarts {
+public final class FailedStarts {
     private static final int DEATHS_THAT_PROVE = 2;
 
-    // The layout: the limit that the rest holds for, two numbers, and two tables of steps.
+    // The layout: the limit that the rest holds for, two flags, a count, and two tables of steps.
     private static final int LIMIT_AT = 0;
     private static final int OVERFULL_AT = 8;
+    private static final int STOPPED_AT = 9;
     private static final int OVERFULL_DEATHS_AT = 12;
     private static final int UNDER_WAY_AT = 16;
     private static final int MOST_UNDER_WAY = 16;
@@ -37,12 +38,19 @@ final class FailedStarts {
             note.put(0, new byte[note.capacity()]);
             note.putLong(LIMIT_AT, limitBytes);
         }
-        note.putInt(OVERFULL_DEATHS_AT, note.getInt(OVERFULL_AT) == 0 ? 0 : note.getInt(OVERFULL_DEATHS_AT) + 1);
-        note.putInt(OVERFULL_AT, 0);
+        note.putInt(OVERFULL_DEATHS_AT, note.get(OVERFULL_AT) == 0 ? 0 : note.getInt(OVERFULL_DEATHS_AT) + 1);
+        boolean wasStopped = note.get(STOPPED_AT) != 0;
+        note.put(OVERFULL_AT, (byte) 0).put(STOPPED_AT, (byte) 0);
 
-        List<Step> deaths = takeSteps(DEATHS_AT, MOST_DEATHS);
+        List<Step> earlier = takeSteps(DEATHS_AT, MOST_DEATHS);
         // A step is noted twice while one thread hands it to another.
-        takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY).stream().distinct().forEach(deaths::add);
+        List<Step> last = takeSteps(UNDER_WAY_AT, MOST_UNDER_WAY).stream()
+                .distinct()
+                .filter(_ -> !wasStopped)
+                .toList();
+        List<Step> deaths = new ArrayList<>(earlier);
+        deaths.removeIf(death -> !last.contains(death) && Collections.frequency(earlier, death) < DEATHS_THAT_PROVE);
+        deaths.addAll(last);
         List<Step> latest = deaths.subList(Math.max(0, deaths.size() - MOST_DEATHS), deaths.size());
         for (int row = 0; row < latest.size(); row++) {
             Step death = latest.get(row);
@@ -51,6 +59,11 @@ final class FailedStarts {
                 fatalGroups.add((int) death.group);
             }
         }
+    }
+
+    /** The process has been told to stop, so no step is to blame for its end. Any thread may say so. */
+    public static void noteStop(ByteBuffer note) {
+        note.put(STOPPED_AT, (byte) 1);
     }
 
     /** Whether runs have died again and again at one step of this group. */
@@ -64,7 +77,7 @@ final class FailedStarts {
     }
 
     void noteOverfull(boolean overfull) {
-        note.putInt(OVERFULL_AT, overfull ? 1 : 0);
+        note.put(OVERFULL_AT, (byte) (overfull ? 1 : 0));
     }
 
     /** Any thread may take a step. One that throws stays noted. */
