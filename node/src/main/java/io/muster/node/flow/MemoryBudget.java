@@ -79,11 +79,15 @@ public final class MemoryBudget {
     }
 
     /** The offers are in order of group. Every node grants in that order, so the first gets room on all its replicas. */
-    public void divide(long totalStateBytes, boolean diskLow, List<RoomOffer> offers, long now) {
+    public void divide(long totalStateBytes, NodeCondition condition, List<RoomOffer> offers, long now) {
         stateBytes = totalStateBytes;
-        long sharedOut = Math.max(0, freeBytes()) / SHARED_OUT_ONE_IN;
-        long grantable = freeBytes() - sharedOut;
-        Room limits = new Room(0, Math.min(settings.stateBytes() - stateBytes, grantable), grantable, diskLow)
+        long savable = condition.savableBytes();
+        long free = Math.min(freeBytes(), savable);
+        long forData = Math.min(
+                settings.stateBytes() - stateBytes, savable - settings.diskReserveBytes() / RESERVES_PER_LIMIT);
+        long sharedOut = Math.max(0, free) / SHARED_OUT_ONE_IN;
+        long grantable = free - sharedOut;
+        Room limits = new Room(0, Math.min(forData, grantable), grantable, condition.isDiskLow())
                 .withCapacity(freeBytes() + stateBytes);
         long unclaimed = Math.max(0, grantable);
         long unheld = unclaimed;

@@ -93,6 +93,16 @@ public final class NodeCondition {
     }
 
     /**
+     * By how much the state could grow and still be saved. A byte takes two, as each snapshot is written beside the last.
+     * Half of the reserve is left for the log, and a quarter for checkpoints, which may go past this.
+     */
+    long savableBytes() {
+        long reserve = settings.diskReserveBytes();
+        long forLog = Math.max(0, reserve / 2 - store.logBytes());
+        return (freeDiskBytes - forLog - reserve / 4 - unsavedBytes - largestSnapshot) / 2;
+    }
+
+    /**
      * Whether a snapshot can be written now, and saved again later.
      *
      * @param growth by how much it is larger than the replica that it replaces

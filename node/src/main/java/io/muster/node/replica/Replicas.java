@@ -230,12 +230,12 @@ public final class Replicas {
             group.offer.observe(size.charges(), now);
             offers.add(group.offer);
             long snapshotBytes = services.store().snapshotBytes(group.id);
-            largestSnapshot = Math.max(largestSnapshot, snapshotBytes);
+            largestSnapshot = Math.max(largestSnapshot, Math.max(snapshotBytes, group.stateBytes()));
             unsavedBytes += Math.max(0, group.stateBytes() - snapshotBytes);
         }
         // The log is freed only once every group has a new snapshot, and each is written beside its old one.
         services.condition().update(now, stateBytes, unsavedBytes, largestSnapshot);
-        services.memory().divide(stateBytes + pieceBytes, services.condition().isDiskLow(), offers, now);
+        services.memory().divide(stateBytes + pieceBytes, services.condition(), offers, now);
         missedEntries.tick(now);
         leftOut.tick(now);
         throttle.review(all(), now);

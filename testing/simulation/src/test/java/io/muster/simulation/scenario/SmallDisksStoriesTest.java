@@ -1,0 +1,70 @@
+package io.muster.simulation.scenario;
+
+import static io.muster.simulation.kernel.Nanos.MILLISECOND;
+import static io.muster.simulation.kernel.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.muster.protocol.SparseDoubles;
+import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
+import io.muster.simulation.cluster.Setup;
+import io.muster.simulation.cluster.SimulatedClient;
+import io.muster.simulation.model.ModelRequest;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The heaps have far more room than the disks, which must be able to save whatever the nodes take. */
+class SmallDisksStoriesTest extends Story {
+    private static final int MIB = 1 << 20;
+    private static final int DISK_BYTES = 6 * MIB;
+
+    @Override
+    Setup setup() {
+        return new Setup(3)
+                .groups(1, 3)
+                .stateBytes(64 * MIB)
+                .logBytes(8 * MIB)
+                .segmentBytes(MIB / 8)
+                .diskReserveBytes(4 * MIB);
+    }
+
+    @BeforeEach
+    void shrinkTheDisks() {
+        List.of(a, b, c).forEach(machine -> machine.drive().disk().setCapacity(DISK_BYTES));
+        world.runFor(SECOND);
+    }
+
+    @AfterEach
+    void theStateFitsTwice() {
+        assertThat(bytesOn(a)).isBetween(MIB / 8L, DISK_BYTES / 2L);
+    }
+
+    @Test
+    void namedReadersAreRefusedBeforeTheirResultsOutgrowTheDisk() {
+        for (int i = 0; i < 100; i++) {
+            assertReturns(send(ModelRequest.of("map", "rows", "set", "%03d".formatted(i), new byte[2000])), true);
+        }
+        SimulatedClient reader = cluster.connectAs("reader", null);
+        Status last = Status.OK;
+        for (int i = 0; i < 100 && last == Status.OK; i++) {
+            last = resultOf(reader.follow(reader.muster().callAsync("map", "rows", "page", "%03d".formatted(i), 50)))
+                    .status();
+            world.runFor(50 * MILLISECOND);
+        }
+        assertThat(last).isEqualTo(Status.NO_ROOM);
+        assertReturns(send(ModelRequest.of("map", "rows", "delete")), true);
+    }
+
+    @Test
+    void aBurstOfSparseMergesIsRefusedBeforeItOutgrowsTheDisk() {
+        SimulatedClient writer = clientOnlyOf(a);
+        SparseDoubles sparse = new SparseDoubles(8 << 10, new int[] {7}, new double[] {1});
+        List<Answer> answers = IntStream.range(0, 100)
+                .mapToObj(i -> writer.follow(writer.muster().callAsync("map", "stats", "merge", "k" + i, sparse)))
+                .toList();
+        assertThat(answers).map(answer -> resultOf(answer).status()).containsOnly(Status.OK, Status.FULL);
+    }
+}
