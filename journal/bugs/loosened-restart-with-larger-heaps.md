@@ -7,3 +7,6 @@ clears could not fail those seeds.
 
 **Put back.** The nodes' limit is raised while they run. That happens only if a replica was full or a call was refused for want of room during those 15 s, or if some node
 would hold more than its limit once it had caught up. Any other stall fails the seed.
+
+**What it showed.** [A replica's stale pieces kept out the snapshot that would free them](stale-pieces-keep-snapshot-out.md). And in seed 210000393, a named call of
+196 KB took longer to log than its crowded relay waits, so its client kept sending it, and never heard `NO_ROOM`. That is left as it is.

@@ -72,7 +72,7 @@ final class SnapshotDownload {
         long incoming =
                 others.stream().mapToLong(SnapshotDownload::unwrittenBytes).sum();
         long atOnce = Math.max(LEAST_AT_ONCE, services.memory().unappliedLimit() / BUFFERED_BYTES);
-        if (growth > Math.max(0, bearable)) {
+        if (growth - group.applier.pieces.bytes() > Math.max(0, bearable)) { // It replaces those pieces too.
             refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
         } else if (!services.condition().hasDiskFor(announcedBytes, growth, incoming)) {
             refuse(Absence.Cause.NO_DISK_FOR_REFILL);
