@@ -11,7 +11,7 @@ import java.util.function.ToLongFunction;
 
 /**
  * Runs a workload for many periods, and in each one kills a node and starts it again. Node 0 is spared, so that whatever
- * it leaks adds up. A period lasts at least until its refill has finished, and the load until the last period has.
+ * it leaks adds up. A period lasts at least until the cluster is healthy again, and the load until the last period has.
  *
  * @param wipeEvery in one of so many periods, the node also loses its disk
  * @param bench the arguments of {@code muster bench}
@@ -22,6 +22,9 @@ record Soak(int periods, Duration period, int wipeEvery, List<String> bench, Lis
 
     /** The node stays down for this part of a period, after it has run for as long. */
     private static final int DOWN_ONE_IN = 6;
+
+    /** A refill may take a period, or this long if that is more. It includes the start of the node's JVM. */
+    private static final Duration LEAST_REFILL_BOUND = Duration.ofMinutes(1);
 
     private static final String STEADY = "steady state";
 
@@ -68,7 +71,17 @@ record Soak(int periods, Duration period, int wipeEvery, List<String> bench, Lis
         long started = trial.recorder.now();
         victim.start();
         trial.awaitView(STEADY, "every refill finishes", Soak::hasEveryReplica);
-        return trial.millisSince(started);
+        long refillMillis = trial.millisSince(started);
+        trial.awaitView(
+                STEADY,
+                "the cluster is healthy after every refill",
+                view -> view.health().isHealthy());
+        long boundMillis = Math.max(period.toMillis(), LEAST_REFILL_BOUND.toMillis());
+        trial.note(
+                STEADY,
+                "a refill takes at most " + boundMillis / 1000 + " s",
+                refillMillis <= boundMillis ? List.of() : List.of("one took " + refillMillis + " ms"));
+        return refillMillis;
     }
 
     /** The node may have yet to take its primaries back. */
