@@ -21,9 +21,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** One run of a scenario: what its script works with, and the verdict on it. */
 final class Trial {
@@ -36,6 +38,7 @@ final class Trial {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration WARM_UP = Duration.ofSeconds(2);
     private static final int MIXED_CONNECTIONS = 48;
+    private static final Set<String> FREEING_METHODS = Set.of("poll", "take", "remove");
 
     final Rig rig;
     final Size size;
@@ -85,7 +88,7 @@ final class Trial {
                 PROGRESS,
                 "no call fails",
                 ScenarioReport.failures(record).stream()
-                        .filter(call -> !isRightlyRefused(call))
+                        .filter(call -> rig.hardware().diskMib() == 0 || !isRightlyRefused(call, record))
                         .map(Exchange::toString)
                         .toList());
         List<Finding> checks = new ArrayList<>(Rule.judgeAll(record));
@@ -100,13 +103,29 @@ final class Trial {
                 view.statuses().values().stream().allMatch(status -> status.digestMismatches() == 0));
     }
 
-    /** Only where a disk is made small can a call that adds data be turned away. */
-    private boolean isRightlyRefused(Exchange call) {
-        return rig.hardware().diskMib() > 0
-                && call.result().status() == Status.FULL
+    /** Where a disk is made small, a call that adds data can be turned away. Any change to an absent object creates it. */
+    static boolean isRightlyRefused(Exchange call, List<Exchange> record) {
+        return call.result().status() == Status.FULL
                 && Shape.of(call.request().name()) != Shape.TALLY
                 && !call.request().isRead()
-                && !call.request().method().equals("delete");
+                && !call.request().method().equals("delete")
+                && !(FREEING_METHODS.contains(call.request().method()) && findsItsObject(call, record));
+    }
+
+    /** Whether a change had made the object, and no deletion can have come between that and the call. */
+    private static boolean findsItsObject(Exchange call, List<Exchange> record) {
+        Map<Boolean, List<Exchange>> byDeleting = record.stream()
+                .filter(other -> other.request().name().equals(call.request().name())
+                        && !other.request().isRead())
+                .collect(Collectors.partitioningBy(
+                        other -> other.request().method().equals("delete")));
+        long deletedBy = byDeleting.getOrDefault(true, List.of()).stream()
+                .filter(delete -> delete.sent() <= call.answered())
+                .mapToLong(delete -> delete.isUnknown() ? Long.MAX_VALUE : delete.answered())
+                .max()
+                .orElse(Long.MIN_VALUE);
+        return byDeleting.getOrDefault(false, List.of()).stream()
+                .anyMatch(change -> change.isOk() && change.sent() > deletedBy && change.answered() < call.sent());
     }
 
     /** A restored cluster refuses the tokens of the old one. */
