@@ -4,6 +4,7 @@ import io.muster.node.combine.HomeCombiner;
 import io.muster.node.status.PathCounters;
 import io.muster.node.tasks.AttemptBatchers;
 import io.muster.node.wire.CallSection;
+import io.muster.node.wire.CombinedView;
 import io.muster.node.wire.Envelopes;
 import io.muster.node.wire.ReplyBatch;
 import io.muster.protocol.ByteReader;
@@ -24,14 +25,19 @@ final class ScriptedHome implements RelayNode {
     long now;
     long largestCallBytes = Long.MAX_VALUE;
     int routeChecks;
+    int largestSection;
 
     ScriptedHome(long budgetBytes) {
+        this(budgetBytes, new HomeCombiner(() -> 0, 0));
+    }
+
+    ScriptedHome(long budgetBytes, HomeCombiner combiner) {
         relay = new Relay(
                 this,
                 0,
                 new int[] {0},
                 new RelayBudget(budgetBytes),
-                new HomeCombiner(() -> 0, 0),
+                combiner,
                 new AttemptBatchers(() -> 0, 0),
                 new PathCounters(),
                 1000,
@@ -50,9 +56,14 @@ final class ScriptedHome implements RelayNode {
     @Override
     public void forward(List<CallSection> sections) {
         for (CallSection section : sections) {
+            largestSection = Math.max(largestSection, section.length());
             Envelopes calls = new Envelopes().wrap(section.bytes(), section.offset(), section.length());
             while (calls.next()) {
-                forwarded.add(calls.tag());
+                if (calls.isCombined()) {
+                    CombinedView.read(calls.body()).forEachSender((_, tag) -> forwarded.add(tag));
+                } else {
+                    forwarded.add(calls.tag());
+                }
             }
         }
     }
