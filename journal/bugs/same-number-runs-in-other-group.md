@@ -11,8 +11,12 @@ object is a `CONFLICT`. That covers every client and port.
 
 **What else was considered.** Claims by the clients would have needed the same logic three times, and a further trip over the slower link.
 
-**Cost.** Each step or numbered call takes a second logged call and a second record, and waits while the claims' group is down. Where that
-group has no room, the call goes on unchecked, since it may be what makes room.
+**Cost.** Each step or numbered call takes a second logged call and a second record, and waits while the claims' group is down.
+
+**On full nodes.** At first a call went on unchecked if its claim found no room, since it may be what makes room. One key then deleted
+objects in two groups. Now such a call gets `NO_ROOM`. So that full nodes can still be emptied, the claim of a `remove`, `take` or `poll`
+has as much of the reserve as a named client's `take`, and that of a `delete` as much as a small checkpoint. A claim that is never refused
+would let ever new keys exhaust the heap. Past the whole reserve only a delete without a step key or chosen number is served.
 
 **Tests.** `ChosenNumbersTest`.
 

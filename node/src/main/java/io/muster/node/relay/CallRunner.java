@@ -200,7 +200,6 @@ final class CallRunner {
         handedBack.onAnswered(session);
     }
 
-    /** Only a conflict stops the call. Where there is no room for a claim, the call may be what makes some. */
     private void claim(ClientCall call) {
         ByteWriter claim = NumberClaims.claimOf(view);
         pending.tag(call, false);
@@ -213,9 +212,10 @@ final class CallRunner {
             if (!(pending.find(tag) instanceof ClientCall held)) {
                 return;
             }
-            if (Status.of(result[0]) == Status.CONFLICT) {
-                byte[] conflict = NumberClaims.conflictOf(new CallView().wrap(held.bytes, held.offset, held.length));
-                end(held, conflict, 0, conflict.length);
+            byte[] refusal = NumberClaims.refusalOf(
+                    new CallView().wrap(held.bytes, held.offset, held.length), Status.of(result[0]));
+            if (refusal != null) {
+                end(held, refusal, 0, refusal.length);
             } else {
                 begin(held, true);
             }

@@ -6,13 +6,15 @@ import io.muster.protocol.CallView;
 import io.muster.protocol.Operation;
 import io.muster.protocol.Status;
 import io.muster.state.core.Hashes;
+import io.muster.state.records.Client;
 import io.muster.state.records.Refusals;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group knows only its own records, so it cannot see that a step key or a chosen number was used for an object in another
  * group. Such a call therefore first claims its identity for its object, in one group for each client. A claim is a recorded
- * read of a counter that never exists, whose name stands for the object. It is made as a client that stands for the caller.
+ * call on an object that never exists, whose name stands for the real one. It is made as a client that stands for the caller.
  */
 final class NumberClaims {
     private NumberClaims() {}
@@ -38,11 +40,25 @@ final class NumberClaims {
         } else {
             CallHeader.named(out, 0, call.namespace(), CallHeader.NO_WAIT_LIMIT, client, call.sequence(), call.floor());
         }
-        return Operation.begin(out, "counter", "{" + claimant + "}" + hashOf(call, call.name()), "get");
+        String object = "{" + claimant + "}" + hashOf(call, call.name());
+        // A call that frees room must get through a full node, so its claim is of a kind that may use the reserve.
+        return switch (call.method().toString()) {
+            case "delete", "save" -> Operation.begin(out, Client.CHECKPOINT_TYPE, object, "delete");
+            case "remove", "take", "poll", "keep-from" -> Operation.begin(out, "counter", object, "delete");
+            default -> Operation.begin(out, "counter", object, "get");
+        };
     }
 
-    static byte[] conflictOf(CallView call) {
-        return Status.CONFLICT.result(Refusals.describe(call) + " was already a call to another object");
+    /** Null if the call goes on. A namespace or a number that is gone is for the call's own group to report. */
+    static byte @Nullable [] refusalOf(CallView call, Status claim) {
+        return switch (claim) {
+            case OK, NO_NAMESPACE, DROPPED, EXPIRED, SUPERSEDED -> null;
+            case CONFLICT -> claim.result(Refusals.describe(call) + " was already a different call");
+            case NO_ROOM, FULL ->
+                Status.NO_ROOM.result("a node is short of memory or disk, or the namespace is over its quota, so "
+                        + Refusals.describe(call) + " cannot be recorded");
+            default -> Status.NOT_SENT.result("the call's number could not be checked");
+        };
     }
 
     private static String hashOf(CallView call, CallView.Span name) {

@@ -234,6 +234,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, deleting an absent checkpoint, by which a node claims a delete's step key, had less room than saving one. */
+    public boolean keepsRoomForClaimsOfDeletes() {
+        return isSince(4);
+    }
+
     /** Before, a drain could not say which members its check of memory had counted on. */
     public boolean checksRosterOfDrains() {
         return isSince(4);

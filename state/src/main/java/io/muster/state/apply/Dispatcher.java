@@ -139,12 +139,13 @@ public final class Dispatcher {
         }
     }
 
-    private static Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
+    private Purpose purposeOf(CallView call, TypeTable.Method method, @Nullable StoredObject found) {
         // The calls that a hook makes for one of its own have no identity. It has had them admitted together.
         if (call.isSystem() || call.kind() == CallHeader.UNRECORDED || (method.deletes() && found != null)) {
             return Purpose.UNCHECKED;
         }
-        if (method.alwaysHasRoom() && method.effect() == Effect.GROWS) {
+        boolean claimsForDelete = method.deletes() && host.rules().keepsRoomForClaimsOfDeletes();
+        if (method.alwaysHasRoom() && (method.effect() == Effect.GROWS || claimsForDelete)) {
             return Purpose.CHECKPOINT;
         }
         return method.deletes() || method.alwaysHasRoom() || (method.effect() == Effect.SHRINKS && found != null)

@@ -1,20 +1,25 @@
 package io.muster.simulation.scenario;
 
+import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.muster.client.Muster;
 import io.muster.protocol.Status;
+import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Setup;
 import io.muster.simulation.cluster.SimulatedClient;
 import io.muster.simulation.model.ModelResult;
 import io.muster.state.core.Slots;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChosenNumbersTest extends Story {
     @Override
     Setup setup() {
-        return new Setup(3).groups(2, 3);
+        return new Setup(3).groups(2, 3).logBytes(256 << 10).node(node -> node.withStateBytes(1 << 20));
     }
 
     @ParameterizedTest
@@ -29,5 +34,47 @@ class ChosenNumbersTest extends Story {
                 .isEqualTo(ModelResult.error(Status.CONFLICT));
         assertReturns(client.follow(view.counter(lower).incrementAndGetAsync()), 1);
         assertReturns(client.follow(client.muster().counter(TAG).getAsync()), 0);
+    }
+
+    @Test
+    void fullNodesServeAStepsDeleteAndRefuseItsKeyForAnObjectInAnotherGroup() {
+        SimulatedClient client = cluster.connectAs("ada", null);
+        Muster view = client.muster().step("tidy");
+        String lower = tagIn(0, Slots.COUNT / 2);
+        assertReturns(client.follow(client.muster().counter(lower).incrementAndGetAsync()), 1);
+        assertReturns(client.follow(client.muster().counter(TAG).incrementAndGetAsync()), 1);
+        fillWith(1, "value", "set", "x".repeat(16 << 10));
+        fillWith(20, "counter", "delete");
+
+        assertReturns(client.follow(view.counter(lower).deleteAsync()), true);
+        assertThat(resultOf(client.follow(view.counter(TAG).deleteAsync())))
+                .isEqualTo(ModelResult.error(Status.CONFLICT));
+    }
+
+    @Test
+    void aStepWhoseKeyCannotBeCheckedDoesNotRun() {
+        SimulatedClient client = cluster.connectAs("ada", null);
+        assertReturns(client.follow(client.muster().counter(TAG).incrementAndGetAsync()), 1);
+        fillWith(1, "value", "set", "x".repeat(16 << 10));
+        fillWith(20, "checkpoint", "delete");
+
+        assertThat(resultOf(client.follow(client.muster().step("tidy").counter(TAG).deleteAsync())).status())
+                .isEqualTo(Status.NO_ROOM);
+        assertReturns(client.follow(client.muster().counter(TAG).deleteAsync()), true);
+    }
+
+    /** Ends when a whole batch of such calls has found no room, even for their records. */
+    private void fillWith(int batch, String type, String method, Object... arguments) {
+        SimulatedClient filler = cluster.connectAs(type, null);
+        List<Status> statuses = List.of(Status.OK);
+        for (int first = 0; statuses.contains(Status.OK); first += batch) {
+            List<Answer> answers = IntStream.range(first, first + batch)
+                    .mapToObj(i ->
+                            filler.follow(filler.muster().step("k" + i).callAsync(type, type + i, method, arguments)))
+                    .toList();
+            statuses = answers.stream().map(answer -> resultOf(answer).status()).toList();
+            world.runFor(SECOND);
+        }
+        assertThat(statuses).containsOnly(Status.NO_ROOM);
     }
 }
