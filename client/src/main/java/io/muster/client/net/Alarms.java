@@ -1,13 +1,13 @@
 package io.muster.client.net;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** When each of a loop's clients wants its next tick. A busy client sets its alarm a few times a second. Thread-safe. */
 final class Alarms {
+    private static final long RETRY_NANOS = 100_000_000;
+
     private final NavigableSet<Alarm> set =
             new TreeSet<>((a, b) -> a.at == b.at ? Long.compare(a.order, b.order) : Long.compare(a.at, b.at));
     private long order;
@@ -17,7 +17,7 @@ final class Alarms {
     static final class Alarm {
         private long at;
         private long order;
-        private @Nullable Runnable tick;
+        private volatile Runnable tick = () -> {};
     }
 
     long earliest() {
@@ -33,12 +33,27 @@ final class Alarms {
         earliest = set.first().at;
     }
 
-    synchronized List<Runnable> takeDue(long now) {
-        List<Runnable> due = new ArrayList<>();
-        while (!set.isEmpty() && set.first().at <= now) {
-            due.add(set.pollFirst().tick);
+    /** If a tick throws, the other alarms stay due, and its own rings again, since it may have failed to set the next. */
+    void ringDue(long now) {
+        for (Alarm alarm = takeDue(now); alarm != null; alarm = takeDue(now)) {
+            try {
+                alarm.tick.run();
+            } catch (RuntimeException | Error e) {
+                setAgain(alarm, now + RETRY_NANOS);
+                throw e;
+            }
         }
+    }
+
+    private synchronized @Nullable Alarm takeDue(long now) {
+        Alarm due = earliest <= now ? set.pollFirst() : null;
         earliest = set.isEmpty() ? Long.MAX_VALUE : set.first().at;
         return due;
+    }
+
+    private synchronized void setAgain(Alarm alarm, long at) {
+        if (!set.contains(alarm)) {
+            set(alarm, at, alarm.tick);
+        }
     }
 }

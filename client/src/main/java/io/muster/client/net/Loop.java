@@ -135,7 +135,7 @@ final class Loop extends Thread {
         }
         long now = now();
         if (now >= alarms.earliest()) {
-            alarms.takeDue(now).forEach(Runnable::run);
+            alarms.ringDue(now);
         }
         flush();
         if (tasks.isEmpty() && selector.keys().size() >= PACED_CONNECTIONS) {
