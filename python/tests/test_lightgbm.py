@@ -234,6 +234,18 @@ def test_all_ranks_and_a_rerun_get_one_model(client, params, rows):
     assert (1 in leaves) == ("min_gain_to_split" in params)
 
 
+def test_every_rank_keeps_its_training_booster_although_a_tree_has_no_split(client):
+    params = {**QUIET, "objective": "multiclass", "num_class": 3, "num_leaves": 4, "min_gain_to_split": 20}
+
+    def train(rank):
+        rows = shard(rank, params, 999 + rank)
+        return muster.lightgbm.train(client, "model", rank, 2, params, rows, 30, keep_training_booster=True)
+
+    for booster in in_threads(2, train):
+        assert 1 in {tree["num_leaves"] for tree in booster.dump_model()["tree_info"]}
+        assert [result[1] for result in booster.eval_train()] == ["multi_logloss"]
+
+
 def test_ranks_that_disagree_all_fail_instead_of_waiting(client):
     params = {**BINARY, "num_threads": 1, "verbosity": -1}
 

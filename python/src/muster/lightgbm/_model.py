@@ -16,7 +16,7 @@ _TREE_SIZES = re.compile(r"(?m)^tree_sizes=.*\n")
 _PARAMETERS = re.compile(r"(?s)\nparameters:\n.*\nend of parameters")
 
 
-def agree_on(booster: lightgbm.Booster, rounds: Rounds) -> None:
+def agree_on(booster: lightgbm.Booster, rounds: Rounds, keeps_training: bool) -> None:
     """Gives every rank the counts of rank 0, where they have their own."""
     text = _TREE_SIZES.sub("", booster.model_to_string())
     # Its length is that of no structure which LightGBM gathers, so a rank that is still training notices it.
@@ -27,6 +27,6 @@ def agree_on(booster: lightgbm.Booster, rounds: Rounds) -> None:
         )
     own = _OWN_COUNT.findall(text)
     shared = rounds.gather(" ".join(own).encode() if rounds.rank == 0 else b"").decode().split()
-    if shared != own:
+    if shared != own and not keeps_training:  # A reloaded booster has lost its rows, and its `update` crashes.
         counts = iter(shared)
         booster.model_from_string(_OWN_COUNT.sub(lambda _: next(counts), text))

@@ -56,7 +56,7 @@ def train(
     _agree(rounds, _settings.shared_part(terms))
     params = _as_in_first_run(rounds, params, train_set)
     booster = _train_on_own_thread(rounds, params, train_set, num_boost_round, options)
-    _model.agree_on(booster, rounds)
+    _model.agree_on(booster, rounds, bool(options.get("keep_training_booster")))
     rounds.checkpoint()
     return booster
 
