@@ -45,6 +45,10 @@ turns._PATIENCE = 0.002
 warnings.filterwarnings("ignore", "coroutine .* was never awaited")
 
 
+class AlarmError(TimeoutError, RuntimeError, ValueError, KeyboardInterrupt):
+    """Handlers also raise classes that the client could take for its own errors."""
+
+
 class Interrupter:
     """Raises once in each step, at a line where it has not yet, and every other time again in the code that follows."""
 
@@ -81,7 +85,7 @@ class Interrupter:
                 if len(self.tried) % 2:
                     self._calls_until_second = [0, 0, 1, 2, len(self.tried) % 97][len(self.tried) % 5]
                     sys.setprofile(self._raise_again)
-                raise KeyboardInterrupt(place)
+                raise AlarmError(place)
         return self._on_line
 
     def _raise_again(self, frame: Any, event: str, _argument: object) -> None:

@@ -115,6 +115,19 @@ def test_a_resumed_wait_ends_at_its_own_limit(run, client, name):
     assert client.barrier("b", 2).status()["waiting"] == 0
 
 
+def test_a_repeated_chain_ends_at_its_own_limit(run):
+    def send(view):
+        with view.chain() as chain:
+            chain.counter("trees").add()
+            chain.latch("never").wait()
+
+    with muster.Client(namespace=run, name="ada", deadline=20) as worker:
+        worker.counter("connected").add()
+        give_up(lambda: send(worker.with_deadline(0.5)))
+        with fails_with(muster.ChainBrokenError, Status.WAIT_LIMIT):
+            send(worker.with_wait_limit(0.01))
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_random_waits_give_ups_and_deletes_lose_no_item_or_permit(run, client, proxy, seed):
     """Only what was put before a delete may be missing. Now and then replies are lost, and the connection is cut."""

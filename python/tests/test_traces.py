@@ -68,6 +68,8 @@ def describe(call):
         sequence, above_floor, count, repeat = (call.varint() for _ in range(4))
         read = f" {repeat} {int.from_bytes(call.raw(8)[:2], 'little'):04x}" if repeat else ""
         identity = f"{name}[{sequence - above_floor} {sequence} {count}{read}]"
+    elif flags & frames.STEP == frames.STEP:
+        identity = f"{call.text()}/{call.text()}"
     elif flags & frames.GENERATED:
         identity = f"id{call.raw(16)[0]}#{call.varint()}"
         _above_floor, stamp = call.varint(), call.varint()
@@ -103,6 +105,8 @@ def value_of(word):
 def request(client, verb, words):
     if verb in ("checkpoint", "resume"):
         return client.checkpoint(b"state") if verb == "checkpoint" else client.resume()
+    if verb == "step":
+        return request(client.step(words[0]), "call", words[1:])
     if words[0].isdigit():
         return request(client.with_wait_limit(int(words[0]) / 1000), verb, words[1:])
     if verb == "chain":

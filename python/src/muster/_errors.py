@@ -45,6 +45,10 @@ FIRST_UNKNOWN = 32
 FIRST_SEND_AGAIN = 64
 
 
+class MisuseError(RuntimeError):
+    """A request that the client cannot make. Its own class tells it from what a signal handler may raise."""
+
+
 class MusterError(Exception):
     """A call failed. The subclasses say whether it can have taken effect."""
 

@@ -8,7 +8,7 @@ from collections.abc import Generator
 from contextlib import suppress
 
 from ._engine.request import Request
-from ._errors import DidNotHappenError, MusterError, Status
+from ._errors import DidNotHappenError, MisuseError, MusterError, Status
 from ._task import FORM, Task
 from ._task_worker import Worker
 from ._typing import TYPE_CHECKING, Any, TypeVar, cast
@@ -103,7 +103,7 @@ class Loop:
                 self._current._state = "given back"
             release = self.worker.release()
         if release is not None:
-            with suppress(MusterError, RuntimeError):  # The collector can run this in the middle of another call.
+            with suppress(MusterError, MisuseError):  # The collector can run this in the middle of another call.
                 yield release
 
     def resume_program(self) -> None:

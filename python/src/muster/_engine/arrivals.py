@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
-from .._errors import FIRST_UNKNOWN
+from .._errors import FIRST_UNKNOWN, MisuseError
 from .._typing import Any
 from .._wire import frames
 from .._wire.frames import Result
@@ -135,8 +135,8 @@ class Arrivals:
         return barrier
 
 
-def refusal_of(call: Call) -> RuntimeError:
-    return RuntimeError(
+def refusal_of(call: Call) -> MisuseError:
+    return MisuseError(
         f"cannot tell whose wait this is: an anonymous arrival at barrier {call.object_name!r} was given up on this "
         "client and still counts, and this wait may repeat it or be another party's. Repeat a wait in the thread, task "
         "or pool's job that made it. If several parties share the client, name the parties with `wait_as`, or give "

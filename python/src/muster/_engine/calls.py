@@ -91,6 +91,8 @@ class Call:
     #: Whether its copies now end its wait, as its limit would. An earlier copy's later limit is overruled at `ends_at`.
     is_ending = False
     ends_at = NEVER
+    #: Whether a copy may be waiting under an earlier request's longer limit.
+    had_longer_limit = False
     #: Set if it is an anonymous wait at a barrier, or an `arrive`, under a generated id.
     arrival: Arrival | None = None
     #: Set while it is held as it may repeat another caller's arrival: when it is refused.

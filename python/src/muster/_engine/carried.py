@@ -14,8 +14,14 @@ def carried_by(calls: list[Call]) -> Carried:
     return [
         [_digest(call), *(item for done in sorted(call.progress.results.items()) for item in done)]
         for call in calls
-        if call.progress is not None and any(call.links[place].effect not in READS for place in call.progress.results)
+        if call.progress is not None and _effects_done(call).difference(READS)
     ]
+
+
+def would_carry_lease(call: Call) -> bool:
+    """A result that a checkpoint carries is never confirmed, so it must not say that a lease is held."""
+    effects = _effects_done(call)
+    return bool(effects.difference(READS) and effects.intersection(("acquire", "renew")))
 
 
 def take_up(carried: Carried, chain: Call) -> None:
@@ -33,6 +39,10 @@ def saved_form(state: bytes, carried: Carried) -> object:
 
 def parts_of(saved: Any) -> tuple[bytes, Carried]:
     return (saved[0], saved[1:]) if isinstance(saved, list) else (saved, [])
+
+
+def _effects_done(call: Call) -> set[str]:
+    return set() if call.progress is None else {call.links[place].effect for place in call.progress.results}
 
 
 def _digest(chain: Call) -> bytes:

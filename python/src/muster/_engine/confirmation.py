@@ -23,7 +23,9 @@ NOT_HELD = (Status.WAIT_LIMIT, Status.DELETED, *NAMESPACE_IS_GONE)
 
 def is_needed(call: Call, result: Result) -> bool:
     """For a replayed call on a lease, or one that can have no record, and for a resumed wait that may be old."""
-    if result.status in (Status.SUPERSEDED, Status.EXPIRED, Status.NO_ROOM):
+    if result.status is Status.NO_ROOM:
+        return call.is_named() and call.current().effect in ON_LEASE
+    if result.status in (Status.SUPERSEDED, Status.EXPIRED):
         return call.identity == "program order" and call.current().effect in ON_LEASE
     if result.status or not call.resumed:
         return result.status is Status.CONFIRM

@@ -6,6 +6,7 @@ from .._typing import Callable
 from .calls import Call
 from .positions import READS, Positions
 from .prerequisites import Prerequisites, link
+from .step_sums import StepSums
 
 
 class Numbering:
@@ -16,6 +17,8 @@ class Numbering:
 
     def __init__(self, floor: int, sequence: int) -> None:
         self.positions = Positions(floor, sequence)
+        #: The steps that have no recorded outcome. A read that is made meanwhile must not pass for one after them.
+        self.open_steps = StepSums()
         self.prerequisites = Prerequisites()
         #: It has been given positions, but has not been counted.
         self.open_chain: Call | None = None

@@ -7,6 +7,7 @@ from functools import lru_cache
 
 from .._wire import frames
 from .request import Part
+from .step_sums import StepSums
 
 READS = ("read", "watch", "renew", "release")
 _FNV_OFFSET, _FNV_PRIME = 0xCBF29CE484222325, 0x100000001B3
@@ -21,20 +22,21 @@ class Positions:
         #: The number of the next change.
         self.sequence = sequence
         self.changes: dict[str, int] = {}
-        self._reads: dict[bytes, int] = {}
+        self._reads: dict[tuple[bytes, int], int] = {}
         self._anchor = 0
         self._branch = 0
-        #: The hashes of the steps that have moved the anchor since a call in program order did.
-        self._steps: set[int] = set()
+        #: Since the last change.
+        self._steps: StepSums | None = None
 
     def copy_for(self, parts: Iterable[Part]) -> Positions:
         """Enough of a copy to give these their positions."""
         copy = Positions(self.floor, self.sequence)
-        copy._anchor, copy._branch = self._anchor, self._branch
+        copy._anchor, copy._branch, copy._steps = self._anchor, self._branch, self._steps
         for part in parts:
             copy.changes[part.object_name] = self.changes.get(part.object_name, 0)
             if part.effect in READS:
-                copy._reads[part.operation] = self._reads.get(part.operation, 0)
+                read = part.operation, self._steps_before(part)
+                copy._reads[read] = self._reads.get(read, 0)
         return copy
 
     def of_change(self, object_name: str, ahead: int) -> bytes:
@@ -48,10 +50,13 @@ class Positions:
         if effect not in READS:
             self.changes[request.object_name] = count + 1
             self.sequence += 1
-            self._anchor_at(_hash_of_name(request.object_name) + count + 1 + self._branch)
+            self._steps = None
+            self._anchor_at(hash_of_name(request.object_name) + count + 1 + self._branch)
             return frames.position(self.floor, sequence, count + 1, 0, 0), 0
-        repeat = self._reads[request.operation] = self._reads.get(request.operation, 0) + 1
-        position = frames.position(self.floor, sequence, count, repeat, self._anchor)
+        steps = self._steps_before(request)
+        repeat = self._reads[request.operation, steps] = self._reads.get((request.operation, steps), 0) + 1
+        anchor = (self._anchor + steps) & _64_BITS
+        position = frames.position(self.floor, sequence, count, repeat, anchor)
         if effect in ("watch", "release"):
             self.waited_for(request.operation)
         return position, repeat
@@ -60,26 +65,25 @@ class Positions:
         """Later reads are not taken for those before this wait."""
         self._anchor_at(_fnv(self._anchor ^ _FNV_OFFSET, operation))
 
-    def stepped(self, key: bytes) -> None:
-        """Later reads are not taken for those before this step. A sum does not depend on the order of threads."""
-        hashed = _fnv(_FNV_OFFSET, key)
-        if hashed not in self._steps:
-            self._steps.add(hashed)
-            self._anchor = (self._anchor + hashed) & _64_BITS
-            self._reads.clear()
+    def stepped(self, hashed: int, name: str) -> None:
+        """Moves the later reads that it could alter. Others must not move, as it may be another thread's."""
+        self._steps = self._steps or StepSums()
+        self._steps.add(hashed, name)
 
     def diverged(self, wait: bytes) -> None:
         """Runs that ended this wait in different ways share no later reads, even after equal changes."""
         self._branch = _fnv(self._branch ^ _FNV_OFFSET, wait)
 
+    def _steps_before(self, read: Part) -> int:
+        return (0 if self._steps is None else self._steps.bearing_on(read.object_name)) + read.open_steps * _FNV_PRIME
+
     def _anchor_at(self, anchor: int) -> None:
         self._anchor = anchor & _64_BITS
         self._reads.clear()
-        self._steps.clear()
 
 
 @lru_cache(maxsize=1024)
-def _hash_of_name(name: str) -> int:
+def hash_of_name(name: str) -> int:
     return _fnv(_FNV_OFFSET, name.encode(errors="replace"))
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .._errors import DidNotHappenError, OutcomeUnknownError, Status
+from .._errors import DidNotHappenError, MisuseError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire import frames, primitives
 from .._wire.frames import Result
@@ -10,8 +10,9 @@ from .._wire.primitives import MAX_CHAIN_CALLS, MAX_PAYLOAD_BYTES, Reader
 from . import carried
 from .calls import Call
 from .numbering import Numbering
-from .positions import READS
-from .request import ENTERED_LOOPS, Request
+from .positions import READS, hash_of_name
+from .request import ENTERED_LOOPS, Part, Request
+from .step_sums import object_of
 from .survey import Survey
 
 #: More than a chained call's header takes, apart from the client's name. Every client counts it alike.
@@ -47,6 +48,8 @@ class ProgramOrder:
         self._first_change = 1
         self._task_loops: set[TaskScope] = set()
         self._calls_made = 0
+        #: The number, among those made, of the latest settled call that has a change recorded.
+        self._last_changed = 0
         self._under_way = 0
         #: The request that no call may pass.
         self._busy_with: str | None = None
@@ -84,7 +87,7 @@ class ProgramOrder:
         loops = self._task_loops & request.loops
         if loops and not only_reads and self.name is not None and not any(loop.has_task for loop in loops):
             # The caller may be in the loop still, or may have left it by `break` and kept its iterator.
-            raise RuntimeError(
+            raise MisuseError(
                 f"client {self.name} cannot tell whether a rerun should repeat a change between two tasks: make it "
                 "in the task's block, give it a `step`, or first close the iterator over the tasks"
             )
@@ -96,13 +99,17 @@ class ProgramOrder:
     def stepped(self, request: Request[Any]) -> None:
         """Takes a request with a step key or a number of its own."""
         if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
-            step = request.options.step
-            key = (str(request.options.sequence) if step is None else Reader(step).text()).encode()
-            self._numbering.in_turn(lambda positions: positions.stepped(key))
+            hashed, name = _hash_of_step(request), object_of(request)
+            self._numbering.open_steps.add(hashed, name)
+            self._numbering.in_turn(lambda positions: positions.stepped(hashed, name))
+
+    def step_settled(self, request: Request[Any]) -> None:
+        """Such a request's outcome has been recorded."""
+        self._numbering.open_steps.remove(_hash_of_step(request))
 
     def require_name(self, feature: str) -> None:
         if self.name is None:
-            raise RuntimeError(f"{feature} needs a named client: pass name= when making the client")
+            raise MisuseError(f"{feature} needs a named client: pass name= when making the client")
 
     def check_chain(self, operations: list[bytes]) -> None:
         self.require_name("a chain")
@@ -118,7 +125,7 @@ class ProgramOrder:
         """The unsettled call that the request repeats, or else a call at the next position."""
         self._require_place()
         if self._busy_with is not None:
-            raise RuntimeError(f"a named client cannot make calls until {self._busy_with} has returned")
+            raise MisuseError(f"a named client cannot make calls until {self._busy_with} has returned")
         call = self._repeated(request) if self._unsettled else self._fresh(request)
         self._under_way += 1
         return call
@@ -140,6 +147,9 @@ class ProgramOrder:
         self._require_place()
         calls = self._unsettled.values()
         if not calls or not all(call.found_no_room and call.kind != "checkpoint" for call in calls):
+            return None
+        # A state that says to go on from the refused call would have a rerun make the later changes again.
+        if self._last_changed > min(self._unsettled) or any(map(carried.would_carry_lease, calls)):
             return None
         floor = self._numbering.positions.floor
         unmade = sum(
@@ -197,6 +207,10 @@ class ProgramOrder:
     def ended(self, call: Call, settled: bool) -> None:
         self._under_way -= 1
         if settled:
+            last_begun = 0 if call.progress is None else call.progress.last_begun()
+            for place, part in call.parts.items():
+                if place <= last_begun and part.effect not in READS:
+                    self._last_changed = max(self._last_changed, call.sequence)
             self._numbering.settled(call)
         else:
             self.must_repeat(call)
@@ -220,20 +234,23 @@ class ProgramOrder:
         for part in request.links or (request,):
             # Nothing tells whether those changes were a first attempt, which is now repeated, or were setting up.
             if part.object_name in (self._changed_before_resume or ()) and part.effect not in READS:
-                raise RuntimeError(
+                raise MisuseError(
                     f"{part.object_name!r} was changed before the first resume, so this call may or may not repeat "
                     "that change: call resume before a worker's other calls"
                 )
         call = Call("program order", request)
         self._calls_made = call.sequence = self._calls_made + 1
         if call.progress is None:
-            call.parts = {0: request.as_part()}
+            call.parts = {0: self._part_of(request)}
         else:
             if self._carried and request.progress is None:
                 carried.take_up(self._carried, call)
-            call.parts = {place: call.links[place].as_part() for place in call.progress.remaining()}
+            call.parts = {place: self._part_of(call.links[place]) for place in call.progress.remaining()}
         self._numbering.add(call)
         return call
+
+    def _part_of(self, request: Request[Any]) -> Part:
+        return request.as_part(self._numbering.open_steps.bearing_on(request.object_name))
 
     def _repeated(self, request: Request[Any]) -> Call:
         numbers = sorted(self._unsettled)
@@ -251,9 +268,7 @@ class ProgramOrder:
 
     def _require_place(self) -> None:
         if self.inherited:
-            raise RuntimeError(
-                f"client {self.name} numbers its calls in the original: use `step` here, or another name"
-            )
+            raise MisuseError(f"client {self.name} numbers its calls in the original: use `step` here, or another name")
         if self._is_lost:
             raise OutcomeUnknownError(
                 Status.NOT_SENT,
@@ -264,10 +279,17 @@ class ProgramOrder:
     def _require_quiet(self, feature: str) -> None:
         self.require_name(feature)
         if self._task_loops:
-            raise RuntimeError(f"{feature} must wait until the loop over tasks has ended")
+            raise MisuseError(f"{feature} must wait until the loop over tasks has ended")
         if self._under_way or self._busy_with:
-            raise RuntimeError(f"{feature} must wait until the client's earlier calls have finished")
+            raise MisuseError(f"{feature} must wait until the client's earlier calls have finished")
 
     def _address(self, request: Request[Any], method: str, *arguments: object) -> None:
         request.object_name = f"$checkpoint/{self.name}"
+        if len(request.object_name.encode()) > primitives.MAX_NAME_BYTES:
+            raise MisuseError(f"the name of client {self.name} is too long for its checkpoint's object")
         request.operation = frames.operation(frames.target("checkpoint", request.object_name), method, arguments)
+
+
+def _hash_of_step(request: Request[Any]) -> int:
+    step = request.options.step
+    return hash_of_name(str(request.options.sequence) if step is None else Reader(step).text())

@@ -41,6 +41,8 @@ class Part(NamedTuple):
     object_name: str
     effect: MethodEffect
     operation: bytes
+    #: The sum of the steps that bore on it and had no outcome when it was made.
+    open_steps: int
 
 
 class Request(Generic[T]):
@@ -87,8 +89,8 @@ class Request(Generic[T]):
             self._at_wait_limit = (result,)
         return self
 
-    def as_part(self) -> Part:
-        return Part(self.object_name, self.effect, self.operation)
+    def as_part(self, open_steps: int = 0) -> Part:
+        return Part(self.object_name, self.effect, self.operation, open_steps)
 
     def finish(self, value: Any, error: Exception | None) -> None:
         self.value = value

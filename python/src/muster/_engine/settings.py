@@ -28,10 +28,14 @@ class Settings(NamedTuple):
         return f"Settings(addresses={self.addresses!r}, ...)"
 
 
+class AddressError(ValueError):
+    pass
+
+
 def host_and_port(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) < 1 << 16:
-        raise ValueError(f"an address is HOST:PORT, not {address!r}")
+        raise AddressError(f"an address is HOST:PORT, not {address!r}")
     return host.strip("[]"), int(port)
 
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from .._errors import FIRST_UNKNOWN, DidNotHappenError, MusterError, OutcomeUnknownError, Status
+from .._errors import FIRST_UNKNOWN, DidNotHappenError, MisuseError, MusterError, OutcomeUnknownError, Status
 from .._typing import Any
 from .._wire.frames import Result
 from . import confirmation, outcomes
@@ -48,7 +48,7 @@ class RequestTracker:
                 call = self._start(request, identity)
                 if identity == "generated" and request.effect in BY_PARTY:
                     self.arrivals.begun(call, request, now)
-        except (MusterError, RuntimeError, ValueError) as error:
+        except (MusterError, MisuseError) as error:
             self.finish(request, None, error)
             return
         request.deadline = self._deadline_of(request, now)
@@ -178,10 +178,14 @@ class RequestTracker:
 
     def _tie(self, request: Request[Any], call: Call) -> None:
         request.progress = call.progress
+        call.had_longer_limit |= call.retry and call.wait_limit_at > request.wait_limit_at
         call.wait_limit_at, call.is_ending, call.ends_at = request.wait_limit_at, False, NEVER
         if request.kind in WAITS and (call.resumed or call.is_named()) and not call.links:
             call.ends_at = request.wait_limit_at + _LIMIT_GRACE
-            self._calls.due_by(call.ends_at)
+        elif call.links and call.had_longer_limit and request.options.wait_limit is not None:
+            further_waits = sum(link.kind in WAITS for link in call.links) - 1
+            call.ends_at = request.wait_limit_at + further_waits * request.options.wait_limit + _LIMIT_GRACE
+        self._calls.due_by(call.ends_at)
         call.request = request
         request.call = call
         if self.ledger:
@@ -279,7 +283,7 @@ class RequestTracker:
         self.program.diverged(call.operation)
         try:
             self._tie(request, self._start(request, "program order"))
-        except (DidNotHappenError, RuntimeError):
+        except (DidNotHappenError, MisuseError):
             self.finish(request, None, outcomes.failure(call, result))
 
     def _settle(self, call: Call, result: Result) -> None:
@@ -305,6 +309,8 @@ class RequestTracker:
     def _tell(self, request: Request[Any], call: Call, result: Result) -> None:
         if result.status in _NOT_THE_OBJECTS_ANSWER and self._repeats_arrival(call):
             call.in_doubt = True
+        if call.identity == "explicit" and outcomes.uses_up_position(call, result.status):
+            self.program.step_settled(request)
         error = outcomes.failure(call, result) if result.status else None
         is_unknown = isinstance(error, OutcomeUnknownError)
         self.left_in_doubt |= is_unknown and call.is_named()
@@ -394,7 +400,7 @@ class RequestTracker:
             return "explicit"
         if self.program.is_for_task(request):
             if request.links:
-                raise RuntimeError("a task cannot make a chain: write through the task")
+                raise MisuseError("a task cannot make a chain: write through the task")
         # The system's objects are outside every namespace, where a named client's records would never be freed.
         elif self.program.name is not None and not request.system:
             return "generated" if request.effect in ON_LEASE and self.program.lets_pass(request) else "program order"

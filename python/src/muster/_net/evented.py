@@ -9,8 +9,10 @@ from time import monotonic
 from .._engine.effect import BY_PARTY
 from .._engine.request import Options, Request
 from .._engine.timing import NEVER
+from .._errors import MisuseError
 from .._typing import TYPE_CHECKING, Any, Callable, cast
 from .driver import Caller, Driver, report
+from .interrupts import is_from_builtin
 from .link import Link
 
 if TYPE_CHECKING:
@@ -102,7 +104,7 @@ class AsyncioDriver(Driver):
         except BaseException as error:
             if error is not request.error:
                 self._callers[request] = awaiter
-                with contextlib.suppress(RuntimeError):  # The collector can get here in another turn.
+                with contextlib.suppress(MisuseError):  # The collector can get here in another turn.
                     self._turns.take(self._leave, request)
             raise
 
@@ -207,5 +209,7 @@ class AsyncioDriver(Driver):
 def _running_loop() -> asyncio.AbstractEventLoop | None:
     try:
         return asyncio.get_running_loop()
-    except RuntimeError:
+    except RuntimeError as error:
+        if not is_from_builtin(error):
+            raise
         return None

@@ -10,6 +10,7 @@ from time import monotonic
 from .._engine.settings import host_and_port
 from .._errors import Status
 from .._typing import TYPE_CHECKING, Callable, Protocol
+from .interrupts import is_from_system
 
 if TYPE_CHECKING:
     import ssl
@@ -148,7 +149,7 @@ class Link:
                     if channel.gap is None:
                         break
                 else:
-                    raise ConnectionError("the node closed the connection")
+                    raise ConnectionError(errno.ECONNRESET, "the node closed the connection")
         except self._would_block:
             return False
         return True
@@ -174,5 +175,7 @@ class Link:
             self._driver.watch(self)
 
     def _fail(self, error: OSError) -> None:
+        if not is_from_system(error):
+            raise error
         if self.channel.open:
             self.channel.keeper.failed(self.channel, error.strerror or str(error), monotonic())

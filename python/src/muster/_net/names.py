@@ -6,8 +6,9 @@ import _thread
 import os
 import socket
 
-from .._engine.settings import host_and_port
+from .._engine.settings import AddressError, host_and_port
 from .._typing import Any
+from .interrupts import is_from_builtin
 
 #: A socket's family and the address to connect it to.
 Place = tuple[int, Any]
@@ -23,7 +24,9 @@ def numeric(address: str) -> Place | None:
         host, port = host_and_port(address)
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         socket.inet_pton(family, host)
-    except (OSError, ValueError):
+    except (OSError, ValueError) as error:
+        if not (isinstance(error, AddressError) or is_from_builtin(error)):
+            raise
         return None
     return family, (host, port)
 
@@ -39,7 +42,9 @@ def look_up(address: str) -> Lookup:
     if not lookup.runners:  # An exception may have kept its first caller from starting it.
         try:
             _thread.start_new_thread(lookup.run, ())
-        except RuntimeError:  # No thread can start while the interpreter exits.
+        except RuntimeError as error:  # No thread can start while the interpreter exits.
+            if not is_from_builtin(error):
+                raise
             lookup.run()
     return lookup
 

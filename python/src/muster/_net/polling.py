@@ -6,6 +6,7 @@ import select
 import socket
 
 from .._typing import TYPE_CHECKING
+from .interrupts import is_from_system
 
 if TYPE_CHECKING:
     from .._engine.channel import Channel
@@ -52,6 +53,8 @@ class _SelectPoll:
     def poll(self, millis: float) -> list[tuple[int, int]]:
         try:
             readable, writable, _ = select.select(self._reading, self._writing, [], millis / 1000)
-        except OSError:  # Another green thread has closed one of the sockets, and the caller will look again.
+        except OSError as error:  # Another green thread has closed one of the sockets, and the caller will look again.
+            if not is_from_system(error):
+                raise
             return []
         return [(ready, POLLIN) for ready in readable] + [(ready, POLLOUT) for ready in writable]

@@ -4,7 +4,9 @@ from __future__ import annotations
 
 import threading  # Its names are looked up late, since eventlet and gevent may replace them after this import.
 
+from .._errors import MisuseError
 from .._typing import TYPE_CHECKING, Any, Callable, cast
+from .interrupts import is_from_builtin
 
 if TYPE_CHECKING:
     from collections.abc import Iterator
@@ -74,14 +76,15 @@ class Turns:
             if holder is visit:
                 return
             if holder.thread == visit.thread:
-                raise RuntimeError(REENTERED)
+                raise MisuseError(REENTERED)
             self._vacancy.acquire(timeout=_PATIENCE)
 
 
 def wake(sleep: threading.Lock) -> None:
     """Lets one thread through that sleeps, or will sleep, by acquiring the lock."""
     if sleep.locked():
-        try:  # noqa: SIM105
+        try:
             sleep.release()
-        except RuntimeError:  # Another thread has just done so.
-            pass
+        except RuntimeError as error:  # Another thread has just done so.
+            if not is_from_builtin(error):
+                raise

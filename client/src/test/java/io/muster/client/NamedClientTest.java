@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedClientTest {
     private static final byte[] STATE = {20};
@@ -199,6 +200,18 @@ class NamedClientTest {
     void aReadAfterAStepIsANewOneWhateverTheOrderOfTheSteps() {
         assertThat(anchorAfter("a", "b")).isEqualTo(anchorAfter("b", "a", "b")).isNotEqualTo(anchorAfter("a"));
         assertThat(anchorAfter("a")).isNotEqualTo(anchorAfter());
+    }
+
+    @Test
+    @ExpectedToFail("the client cannot tell whether the reading thread has heard from the one that waited")
+    void aWaitingStepOfAnotherThreadLeavesAReadInItsPlace() {
+        try (OwnThread other = new OwnThread()) {
+            OwnThread.on(other, ada.step("ready").latch("go")::awaitAsync);
+        }
+        cluster.next().answer(true);
+
+        trees.getAsync();
+        assertThat(cluster.next().call().view().position().anchor()).isEqualTo(anchorAfter());
     }
 
     private static long anchorAfter(String... steps) {

@@ -93,6 +93,9 @@ class PublishedTracesTest {
         if (!words.isEmpty() && value(words.get(0)) instanceof Long limit) {
             return request(client.withWaitLimit(Duration.ofMillis(limit)), verb, words.subList(1, words.size()));
         }
+        if (verb.equals("step")) {
+            return request(client.step(words.get(0)), "call", words.subList(1, words.size()));
+        }
         Object[] arguments =
                 words.stream().skip(3).map(PublishedTracesTest::value).toArray();
         return switch (verb) {

@@ -9,6 +9,8 @@ import io.muster.protocol.ByteWriter;
 import io.muster.protocol.Status;
 import io.muster.protocol.Values;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ResumedWaitsTest {
@@ -41,6 +43,25 @@ class ResumedWaitsTest {
         assertThat(last.call().view().waitLimitMillis()).isZero();
         last.refuse(Status.WAIT_LIMIT);
         ScriptedCluster.assertDidNotHappen(second, Status.WAIT_LIMIT);
+    }
+
+    @Test
+    void aLimitEndsAChainThatHadNoneOnceEachOfItsWaitsHasHadIt() {
+        ScriptedCluster nodes = new ScriptedCluster();
+        Muster ada = threeNodes().clientName("ada").build(nodes);
+        Function<Muster, CompletableFuture<Object>> twoWaits = next -> {
+            next.value("first").awaitAsync();
+            return next.value("second").awaitAsync();
+        };
+        var first = ada.chainAsync(twoWaits);
+        assertThat(nodes.takeAll()).hasSize(2);
+        first.cancel(false);
+        ada.withWaitLimit(Duration.ofSeconds(1)).chainAsync(twoWaits);
+        nodes.run(2000);
+        assertThat(nodes.takeAll()).hasSize(2);
+
+        nodes.run(200);
+        assertThat(nodes.next().call().view().waitLimitMillis()).isZero();
     }
 
     @Test

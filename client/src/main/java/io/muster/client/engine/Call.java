@@ -131,6 +131,9 @@ final class Call {
     /** Whether it may have taken effect whatever its status says. */
     boolean inDoubt;
 
+    /** Whether a copy may be waiting under an earlier request's longer limit. */
+    boolean hadLongerLimit;
+
     /** Whether it last ended for want of room. */
     boolean foundNoRoom;
 

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that have no outcome yet, in the order in which they were made, and where each one's latest copy is. */
@@ -120,8 +119,8 @@ final class Calls {
     }
 
     /** It may be waiting under another limit than its request's. If so, a copy that has no time left will end it. */
-    void enforceLimit(Call call) {
-        call.enforceLimitAt = Objects.requireNonNull(call.request).waitLimitAt + LIMIT_GRACE;
+    void enforceLimit(Call call, long at) {
+        call.enforceLimitAt = at + LIMIT_GRACE;
         dueBy(call.enforceLimitAt);
     }
 

@@ -1,12 +1,10 @@
 package io.muster.client.engine;
 
-import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CarriedChains {
     /** Each is saved as it is: its digest, and then the place and the result of each call that succeeded. */
-    private final Map<ByteBuffer, List<?>> byDigest = new LinkedHashMap<>();
+    private final List<List<?>> chains = new ArrayList<>(0);
 
     /** The user's part of what a checkpoint holds. */
     static byte[] stateIn(Object saved) {
@@ -25,26 +23,26 @@ final class CarriedChains {
 
     CarriedChains copy() {
         CarriedChains copy = new CarriedChains();
-        copy.byDigest.putAll(byDigest);
+        copy.chains.addAll(chains);
         return copy;
     }
 
     /** What a checkpoint must hold. */
     Object savedWith(byte[] state) {
-        if (byDigest.isEmpty()) {
+        if (chains.isEmpty()) {
             return state;
         }
-        List<Object> parts = new ArrayList<>(byDigest.values());
+        List<Object> parts = new ArrayList<>(chains);
         parts.add(0, state);
         return parts;
     }
 
     void restore(@Nullable Object saved) {
-        byDigest.clear();
+        chains.clear();
         if (saved instanceof List<?> parts) {
             for (Object part : parts.subList(1, parts.size())) {
-                if (part instanceof List<?> chain && chain.get(0) instanceof byte[] digest) {
-                    byDigest.put(ByteBuffer.wrap(digest), chain);
+                if (part instanceof List<?> chain && chain.get(0) instanceof byte[]) {
+                    chains.add(chain);
                 }
             }
         }
@@ -60,18 +58,27 @@ final class CarriedChains {
                 saved.add(Objects.requireNonNull(results[place]).value());
             }
         }
-        byDigest.put(ByteBuffer.wrap(digest), saved);
+        chains.add(saved);
     }
 
-    /** Gives a new chain the results that it had, if it is a repeat. */
+    /** Gives a new chain the results that it had, if it is a repeat. Equal chains are taken in order. */
     void resume(Chain chain) {
-        List<?> saved = byDigest.isEmpty() ? null : byDigest.remove(ByteBuffer.wrap(digestOf(chain)));
+        List<?> saved = chains.isEmpty() ? null : take(digestOf(chain));
         if (saved != null) {
             for (int i = 1; i < saved.size(); i += 2) {
                 chain.progress.succeed(((Long) saved.get(i)).intValue(), saved.get(i + 1));
             }
             chain.progress.restart();
         }
+    }
+
+    private @Nullable List<?> take(byte[] digest) {
+        for (int i = 0; i < chains.size(); i++) {
+            if (Arrays.equals(digest, (byte[]) chains.get(i).get(0))) {
+                return chains.remove(i);
+            }
+        }
+        return null;
     }
 
     private static byte[] digestOf(Chain chain) {

@@ -34,9 +34,10 @@ final class Confirmation {
      * long ago.
      */
     static boolean isNeeded(Call call, Result result) {
-        if (result.status() == Status.SUPERSEDED
-                || result.status() == Status.EXPIRED
-                || result.status() == Status.NO_ROOM) {
+        if (result.status() == Status.NO_ROOM) {
+            return call.isNamed() && call.effect().actsOnLease();
+        }
+        if (result.status() == Status.SUPERSEDED || result.status() == Status.EXPIRED) {
             return call.identity == Identity.PROGRAM_ORDER && call.effect().actsOnLease();
         }
         if (result.status() != Status.OK || !call.resumed) {

@@ -4,7 +4,6 @@ import io.muster.protocol.Position;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,21 +19,23 @@ final class Positions {
     private final ChangeNumbers changes = new ChangeNumbers();
 
     /** Since the anchor. Null if there are none, as a new map is in the cache and a kept one is not. */
-    private @Nullable Map<EncodedOperation, Long> reads;
+    private @Nullable Map<Read, Long> reads;
 
-    /** The hashes of the steps that have been added to the anchor. Null if there are none. */
-    private @Nullable Set<Long> steps;
+    /** Since the last change. Null if there are none. */
+    private @Nullable StepSums steps;
 
     private long sequence;
     private long anchor;
     private long branch;
 
+    record Read(EncodedOperation operation, long steps) {}
+
     /** How things stood before a call took its position. */
     record Before(
             Request<?> request,
             long anchor,
-            @Nullable Map<EncodedOperation, Long> reads,
-            @Nullable Set<Long> steps) {}
+            @Nullable Map<Read, Long> reads,
+            @Nullable StepSums steps) {}
 
     Positions(long floor) {
         this.floor = floor;
@@ -64,8 +65,9 @@ final class Positions {
             return position;
         }
         reads = reads == null ? new HashMap<>(2) : reads;
-        long repeat = reads.merge(operation, 1L, Long::sum);
-        Position position = new Position(floor, sequence, changes.of(object), repeat, anchor);
+        Read read = readOf(request);
+        long repeat = reads.merge(read, 1L, Long::sum);
+        Position position = new Position(floor, sequence, changes.of(object), repeat, anchor + read.steps);
         if (effect == MethodEffect.WATCH || effect == MethodEffect.RELEASE) {
             waitedFor(operation.bytes());
         }
@@ -79,7 +81,8 @@ final class Positions {
 
     void passChange(String object, long count) {
         sequence++;
-        anchorAt(fnv(FNV_OFFSET, object.getBytes(StandardCharsets.UTF_8)) + count + branch);
+        steps = null;
+        anchorAt(hashOf(object.getBytes(StandardCharsets.UTF_8)) + count + branch);
     }
 
     Before before(Request<?> request) {
@@ -96,18 +99,14 @@ final class Positions {
             changes.decrement(operation.object);
             sequence--;
         } else if (reads != null) {
-            reads.merge(operation, -1L, Long::sum);
+            reads.merge(readOf(before.request), -1L, Long::sum);
         }
     }
 
-    /** Later reads are not taken for those before this step. A sum does not depend on the order of threads. */
-    void stepped(byte[] key) {
-        long hash = fnv(FNV_OFFSET, key);
-        steps = steps == null ? new HashSet<>() : steps;
-        if (steps.add(hash)) {
-            anchor += hash;
-            reads = null;
-        }
+    /** Later reads that it could alter are not taken for those before it. Others must not move, as it may be another thread's. */
+    void stepped(long hash, String object) {
+        steps = steps == null ? new StepSums() : steps;
+        steps.add(hash, object);
     }
 
     /** Later reads are not taken for those before this wait. */
@@ -118,6 +117,10 @@ final class Positions {
     /** Runs that ended this wait in different ways share no later reads, even after equal changes. */
     void diverged(byte[] wait) {
         branch = fnv(branch ^ FNV_OFFSET, wait);
+    }
+
+    static long hashOf(byte[] bytes) {
+        return fnv(FNV_OFFSET, bytes);
     }
 
     static boolean isChange(Request<?> request) {
@@ -132,10 +135,15 @@ final class Positions {
         return request.kind == Request.Kind.READ ? MethodEffect.READ : request.payload.current().effect;
     }
 
+    private Read readOf(Request<?> request) {
+        EncodedOperation operation = request.payload.current();
+        long begun = steps == null ? 0 : steps.bearingOn(operation.object);
+        return new Read(operation, begun + request.openSteps * FNV_PRIME);
+    }
+
     private void anchorAt(long newAnchor) {
         anchor = newAnchor;
         reads = null;
-        steps = null;
     }
 
     private static long fnv(long start, byte[] bytes) {

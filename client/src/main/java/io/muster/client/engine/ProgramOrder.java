@@ -37,6 +37,10 @@ final class ProgramOrder {
     private long firstChange = 1;
 
     private long callsMade;
+
+    /** The number, among those made, of the latest settled call that has a change recorded. */
+    private long lastChanged;
+
     private int underWay;
     private int taskLoops;
 
@@ -100,12 +104,22 @@ final class ProgramOrder {
     /** Takes note of a call that has a step key or a number. */
     void stepped(Request<?> request) {
         if (Positions.movesAnchor(request) && !isForTask(request)) {
-            byte[] step = request.options.step();
-            byte[] key = step != null
-                    ? step
-                    : Long.toString(request.options.sequence()).getBytes(StandardCharsets.UTF_8);
-            inTurn(positions -> positions.stepped(key));
+            long hash = hashOfStep(request);
+            String object = StepSums.objectOf(request);
+            numbering.openSteps.add(hash, object);
+            inTurn(positions -> positions.stepped(hash, object));
         }
+    }
+
+    /** Such a call's outcome has been recorded. */
+    void stepSettled(Request<?> request) {
+        numbering.openSteps.remove(hashOfStep(request));
+    }
+
+    private static long hashOfStep(Request<?> request) {
+        byte[] step = request.options.step();
+        return Positions.hashOf(
+                step != null ? step : Long.toString(request.options.sequence()).getBytes(StandardCharsets.UTF_8));
     }
 
     /** Whether a call on a lease must go without a position, as others may be waiting for what it frees. */
@@ -159,7 +173,10 @@ final class ProgramOrder {
     /** The save, or the first call of the fence that must come before it. */
     Call checkpoint(Request<?> request) {
         requireQuiet("checkpoint");
-        if (unsettled.isEmpty() || !unsettled.values().stream().allMatch(ProgramOrder::canBeGivenUp)) {
+        // A state that says to go on from the refused call would have a rerun make the later changes again.
+        if (unsettled.isEmpty()
+                || lastChanged > unsettled.firstKey()
+                || !unsettled.values().stream().allMatch(ProgramOrder::canBeGivenUp)) {
             return save(request);
         }
         long changes = numbering.recordedChanges();
@@ -177,12 +194,7 @@ final class ProgramOrder {
         deciding = null;
         CarriedChains more = carried.copy();
         for (Call call : unsettled.values()) {
-            if (call.payload instanceof Chain chain
-                    && IntStream.range(0, chain.length())
-                            .anyMatch(i -> chain.isDone(i)
-                                    && (call.positions.length == 0
-                                            || call.positions[i] == null
-                                            || call.changesAt(i)))) {
+            if (call.payload instanceof Chain chain && hasMadeChange(call)) {
                 more.add(chain);
             }
         }
@@ -250,7 +262,9 @@ final class ProgramOrder {
     void ended(Call call, boolean settled) {
         underWay--;
         if (settled) {
+            long before = numbering.recordedChanges();
             numbering.settled(call);
+            lastChanged = numbering.recordedChanges() > before ? Math.max(lastChanged, call.sequence) : lastChanged;
         } else {
             unsettled.put(call.sequence, call);
         }
@@ -271,7 +285,23 @@ final class ProgramOrder {
 
     /** One that has no positions was behind a chain. */
     private static boolean canBeGivenUp(Call call) {
-        return (call.foundNoRoom || call.positions.length == 0) && call.kind != Request.Kind.CHECKPOINT;
+        return (call.foundNoRoom || call.positions.length == 0)
+                && call.kind != Request.Kind.CHECKPOINT
+                && !(hasMadeChange(call) && hasShownLease(call.payload));
+    }
+
+    private static boolean hasMadeChange(Call call) {
+        return IntStream.range(0, call.payload.length())
+                .filter(call.payload::isDone)
+                .anyMatch(i -> call.positions.length == 0 || call.positions[i] == null || call.changesAt(i));
+    }
+
+    /** A result that a checkpoint carries is never confirmed, so it must not say that a lease is held. */
+    private static boolean hasShownLease(Payload payload) {
+        return IntStream.range(0, payload.length())
+                .filter(payload::isDone)
+                .mapToObj(i -> payload.operation(i).effect)
+                .anyMatch(effect -> effect == MethodEffect.ACQUIRE || effect == MethodEffect.RENEW);
     }
 
     private Call fresh(Request<?> request) {
@@ -282,6 +312,9 @@ final class ProgramOrder {
         call.sequence = ++callsMade;
         if (call.payload instanceof Chain chain) {
             carried.resume(chain);
+        }
+        for (Request<?> part : request.parts()) {
+            part.openSteps = numbering.openSteps.bearingOn(part.payload.current().object);
         }
         numbering.add(call, request.parts());
         return call;

@@ -86,6 +86,9 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     @Nullable
     CompletableFuture<?> room;
 
+    /** In program order: the sum of the steps that bore on it and had no outcome when it was made. */
+    long openSteps;
+
     long deadline;
     long waitLimitAt = Time.NEVER;
 

@@ -307,6 +307,9 @@ final class RequestTracker {
             abandoned.answered(call, result);
         } else {
             call.inDoubt |= result.precedesObject() && abandoned.repeatsArrival(call);
+            if (call.identity == Identity.EXPLICIT && result.settles(call)) {
+                program.stepSettled(request);
+            }
             MusterException failure = result.failure(call);
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;
             request.detachFrom(call);
@@ -378,8 +381,12 @@ final class RequestTracker {
         calls.dueBy(request.deadline);
         if (call.payload instanceof SingleOperation && request.kind.waits()) {
             if (limit != null && (call.resumed || call.isNamed())) {
-                calls.enforceLimit(call);
+                calls.enforceLimit(call, request.waitLimitAt);
             }
+        } else if (limit != null && call.hadLongerLimit && call.payload instanceof Chain) {
+            double waits =
+                    request.parts().stream().filter(part -> part.kind.waits()).count();
+            calls.enforceLimit(call, now + (long) Math.min(waits * Time.nanos(limit), NEVER / 2.0));
         } else if (call.payload instanceof SingleOperation && call.effect() == MethodEffect.DELETE) {
             endAbandonedWaitsBefore(call, now);
         }
@@ -452,6 +459,7 @@ final class RequestTracker {
     }
 
     private Call launch(Call call, Request<?> request) {
+        call.hadLongerLimit |= call.retry && call.waitLimitAt > request.waitLimitAt;
         call.waitLimitAt = request.waitLimitAt;
         call.inDoubt = false;
         calls.add(call);

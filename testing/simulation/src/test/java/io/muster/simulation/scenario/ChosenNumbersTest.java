@@ -58,7 +58,9 @@ class ChosenNumbersTest extends Story {
         fillWith(1, "value", "set", "x".repeat(16 << 10));
         fillWith(20, "checkpoint", "delete");
 
-        assertThat(resultOf(client.follow(client.muster().step("tidy").counter(TAG).deleteAsync())).status())
+        assertThat(resultOf(client.follow(
+                                client.muster().step("tidy").counter(TAG).deleteAsync()))
+                        .status())
                 .isEqualTo(Status.NO_ROOM);
         assertReturns(client.follow(client.muster().counter(TAG).deleteAsync()), true);
     }
