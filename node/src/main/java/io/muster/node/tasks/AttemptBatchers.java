@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
@@ -86,7 +87,7 @@ public final class AttemptBatchers {
                     readClaim(caller, arguments, in);
                     batcherOf(key, caller).claim(caller);
                 }
-                case "stage" -> stage(set, caller, arguments);
+                case "stage" -> stage(set, caller, arguments, in);
                 default -> finish(key, caller, arguments, in);
             }
         } catch (Refusal e) {
@@ -99,26 +100,27 @@ public final class AttemptBatchers {
     private void finish(Key key, WorkerCall caller, Arguments arguments, ByteReader in) {
         caller.task = (int) arguments.integer("TASK", 0, key.count - 1L);
         long[] staged = in.hasMore() && in.peek() == Values.LONGS ? readStaged(arguments) : null;
-        List<AttemptWrite> writes = staged == null ? readWrites(arguments) : List.of();
-        if (in.hasMore()) {
-            readClaim(caller, arguments, in);
-        }
         if (staged == null) {
-            batcherOf(key, caller).finish(caller, writes);
+            readWrites(arguments, in, writes -> {
+                readAnyClaim(caller, arguments, in);
+                batcherOf(key, caller).finish(caller, writes);
+            });
         } else {
+            readAnyClaim(caller, arguments, in);
             batcherOf(key, caller).finishStaged(caller, staged[0], Arrays.copyOfRange(staged, 1, staged.length));
         }
     }
 
     /** The worker keeps the receipts, so no node has to remember a part, and the next may go to another. */
-    private void stage(SetAddress set, WorkerCall caller, Arguments arguments) {
+    private void stage(SetAddress set, WorkerCall caller, Arguments arguments, ByteReader in) {
         long given = arguments.integer("BATCH", 0, Long.MAX_VALUE);
         int part = (int) arguments.integer("PART", 0, TaskCalls.MAX_PARTS - 1);
-        List<AttemptWrite> writes = readWrites(arguments);
-        arguments.end();
-        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
         BatchWrites gathered = newWrites();
-        gathered.add(writes);
+        readWrites(arguments, in, writes -> {
+            arguments.end();
+            gathered.add(writes);
+        });
+        long batch = given == 0 ? AttemptBatch.newId(caller.port) : given;
         List<WorkerCall> callers = List.of(caller);
         Upload.Label label = new Upload.Label(set, batch, caller.worker);
         long turn = BatchWrites.firstTurnOf(part, caller.port.random());
@@ -135,11 +137,26 @@ public final class AttemptBatchers {
                 }));
     }
 
-    private List<AttemptWrite> readWrites(Arguments arguments) {
-        if (heldBytes.get() > maxBytes) {
-            throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
+    /** They are counted until their batch counts them, or every relay could let in an attempt that takes all the room. */
+    private void readWrites(Arguments arguments, ByteReader in, Consumer<List<AttemptWrite>> batch) {
+        ByteReader ahead = new ByteReader(in.array(), in.position(), in.remaining());
+        int count = ahead.hasMore() && ahead.u8() == Values.LIST ? ahead.count() : 0;
+        long expected = (long) Math.min(count, TaskCalls.MAX_WRITES) * BatchWrites.BYTES_PER_PLACE;
+        try {
+            if (heldBytes.getAndAdd(expected) > maxBytes) {
+                throw new Refusal(Status.NOT_SENT, "the node has too many writes to stage");
+            }
+            long mostGrowth = Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES);
+            batch.accept(AttemptWrite.readAll(arguments, mostGrowth));
+        } finally {
+            heldBytes.addAndGet(-expected);
         }
-        return AttemptWrite.readAll(arguments, Math.clamp(maxBytes / 8, LEAST_OPERAND_BYTES, MOST_OPERAND_BYTES));
+    }
+
+    private static void readAnyClaim(WorkerCall caller, Arguments arguments, ByteReader in) {
+        if (in.hasMore()) {
+            readClaim(caller, arguments, in);
+        }
     }
 
     private static long[] readStaged(Arguments arguments) {

@@ -71,7 +71,6 @@ public final class BatchRecovery {
                 job.set.operation("settle", job.batch, worker),
                 () -> {},
                 result -> {
-                    underWay.remove(job);
                     if (SetAddress.isOk(result)
                             ? Boolean.FALSE.equals(SetAddress.valueOf(result))
                             : result[0] == Status.WRONG_TYPE.code()) {
@@ -79,7 +78,10 @@ public final class BatchRecovery {
                         pieces.stream()
                                 .map(AbandonedBatch.Unsettled.class::cast)
                                 .forEach(piece -> new StagedPiece(piece.turn(), piece.slot(), 0).addTo(receipts));
-                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {}).discard();
+                        new StagedBatch(port, job.set, job.batch, receipts.toLongArray(), () -> {})
+                                .discard(() -> underWay.remove(job));
+                    } else {
+                        underWay.remove(job);
                     }
                 });
     }

@@ -20,7 +20,7 @@ final class BatchWrites {
     private static final int RANDOM_BITS = 34;
 
     /** Mostly for the calls that it becomes. */
-    private static final int BYTES_PER_PLACE = 768;
+    static final int BYTES_PER_PLACE = 768;
 
     private static final int WORTH_SHARING_BYTES = 1 << 20;
 
@@ -78,7 +78,7 @@ final class BatchWrites {
     }
 
     /**
-     * Stages every piece at once. Nothing more may be added.
+     * Stages every piece. Nothing more may be added.
      *
      * @param helpers relays that may take a share of the encoding, as all their workers are waiting for it
      * @param progress set if other nodes' batches are likely to be due at the same time

@@ -5,9 +5,9 @@ import io.muster.protocol.Values;
 import io.muster.state.apply.Staging;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +26,7 @@ final class Upload {
     private final LongArrayList shares = new LongArrayList();
     private byte @Nullable [] failure;
     private int unanswered;
+    private int underWay;
 
     /** Whose the pieces are. */
     record Label(SetAddress set, long batch, long worker) {
@@ -68,7 +69,7 @@ final class Upload {
         this.label = label;
         this.stuck = stuck;
         this.then = then;
-        unsent = new ConcurrentLinkedQueue<>(pieces);
+        unsent = new ArrayDeque<>(pieces);
         unanswered = pieces.size() + 1;
     }
 
@@ -79,7 +80,7 @@ final class Upload {
 
     /** Each piece leaves before the next is encoded, so the logs are at work meanwhile. */
     void sendOn(BatcherPort port) {
-        Piece piece = unsent.poll();
+        Piece piece = takeNext();
         if (piece == null) {
             return;
         }
@@ -88,11 +89,21 @@ final class Upload {
         ByteWriter call = offer != null && offer.has(slot)
                 ? label.call(piece, Staging.SHARE, new long[0], offerAsSent)
                 : label.call(piece, Staging.STAGE);
-        port.call(call, stuck, result -> onAnswer(port, turn, slot, result));
+        port.call(call, stuck, result -> {
+            onAnswer(port, turn, slot, result);
+            sendOn(port);
+        });
         port.atEndOfTurn(() -> sendOn(port));
     }
 
+    private synchronized @Nullable Piece takeNext() {
+        Piece piece = underWay < StagedBatch.MOST_CALLS_AT_ONCE ? unsent.poll() : null;
+        underWay += piece == null ? 0 : 1;
+        return piece;
+    }
+
     private synchronized void onAnswer(BatcherPort port, long turn, int slot, byte[] result) {
+        underWay--;
         Object answer = SetAddress.isOk(result) ? SetAddress.valueOf(result) : null;
         if (answer instanceof Long ticket) {
             new StagedPiece(turn, slot, ticket).addTo(receipts);
@@ -104,6 +115,8 @@ final class Upload {
             }
         } else {
             failure = result;
+            unanswered -= unsent.size();
+            unsent.clear();
         }
         countDown(port);
     }
