@@ -72,6 +72,8 @@ class Blueprint(NamedTuple):
     settings: Settings
     tls: ssl.SSLContext | None
     refusal: Result | None
+    first_attempt: int
+    attempts: int
 
 
 def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
@@ -80,7 +82,8 @@ def blueprint_of(origin: bytes, driver: Driver) -> Blueprint:
 
         if not can_be_pickled(driver.tls):
             raise TypeError("a client with an SSLContext cannot be pickled: give it `credentials`, or a file as `tls`")
-    return Blueprint(origin, type(driver), driver.engine.successor().settings, driver.tls, driver.engine.refusal)
+    engine, settings = driver.engine, driver.engine.successor().settings
+    return Blueprint(origin, type(driver), settings, driver.tls, engine.refusal, engine.first_attempt, engine.attempts)
 
 
 class _Copy(NamedTuple):
@@ -96,7 +99,7 @@ def copy_from(blueprint: Blueprint) -> Session:
     """A client of its own, which closes no other. It may get the connection of an earlier copy that has gone."""
     settings = blueprint.settings
     credentials = settings.token(), getattr(blueprint.tls, "certificates", None)
-    scope = settings.cluster_id, settings.namespace, blueprint.refusal
+    scope = settings.cluster_id, settings.namespace, blueprint.refusal, blueprint.first_attempt
     key = blueprint.origin, credentials, scope, os.getpid(), get_ident()  # Another thread may have another event loop.
     settings.numpy()  # If it must be imported, then not in the middle of a turn.
     with _lock:
@@ -105,6 +108,7 @@ def copy_from(blueprint: Blueprint) -> Session:
         if unused is None or unused.driver.engine.is_closing():
             engine = Engine(settings).successor()
             engine.refusal = blueprint.refusal
+            engine.first_attempt, engine.attempts = blueprint.first_attempt, blueprint.attempts
             session = Session(blueprint.driver_class(engine, blueprint.tls), blueprint.origin)
         else:
             session = Session(unused.driver, blueprint.origin)

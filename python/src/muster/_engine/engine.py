@@ -50,7 +50,9 @@ class Engine:
         self._namespace = settings.namespace
         self._namespace_lookup: Call | None = None
         self._sending_on: Channel | None = None
-        self._last_attempt = self._attempts = 0
+        #: Semaphores tell runs apart by where their attempts begin, so the copies of a client share that.
+        self.first_attempt = _first_attempt(0)
+        self.attempts = 0
         self._renewal = Renewal()
         self._receipts = Receipts(self.calls)
         self._closing = self.tracker.closing
@@ -60,6 +62,7 @@ class Engine:
         """An engine for the same cluster and namespace that shares no connection, id or call with this one."""
         engine = Engine(self.settings._replace(cluster_id=self.home.cluster_id, namespace=self._namespace))
         engine.refusal = _CLOSED if self.is_closing() else self.refusal
+        engine.first_attempt, engine.attempts = self.first_attempt, self.attempts
         engine.tracker.program.inherited = True
         engine.tracker.left_in_doubt = self.tracker.left_in_doubt
         return engine
@@ -70,7 +73,7 @@ class Engine:
             return
         self._look_up_namespace()
         if request.kind == "resume":
-            self._last_attempt = self._attempts = 0  # Semaphores tell runs apart by their attempts.
+            self.first_attempt, self.attempts = _first_attempt(now), 0
         self.tracker.begin(request, now)
 
     def start_over(self, requests: list[Request[Any]]) -> None:
@@ -250,9 +253,8 @@ class Engine:
                 if self._renewal.is_due(current_id, now):
                     self.home.renew(channel, now)
             elif call.needs_attempt():
-                self._last_attempt = (self._last_attempt or int.from_bytes(nonce(now), "little")) + 1 & 0xFFFFFFFF
-                call.nonce = self._last_attempt.to_bytes(4, "little")
-                call.earlier_attempts, self._attempts = self._attempts, self._attempts + 1 & 0x7FFFFFFF
+                call.earlier_attempts, self.attempts = self.attempts, self.attempts + 1 & 0x7FFFFFFF
+                call.nonce = (self.first_attempt + call.earlier_attempts & 0xFFFFFFFF).to_bytes(4, "little")
             if not queued:
                 channel.give_up_room()
             self.calls.sent(call)
@@ -271,3 +273,7 @@ class Engine:
         else:
             return False
         return True
+
+
+def _first_attempt(now: float) -> int:
+    return int.from_bytes(nonce(now), "little")
