@@ -14,7 +14,9 @@ record Move(Leader leader, RaftState state, long planVersion, List<Integer> targ
         Membership now = state.log.membership();
         if (now.isSwap()) {
             List<Integer> unwanted = surplusAmong(now.swapping());
-            drop(now, (unwanted.isEmpty() ? now.swapping() : unwanted).getFirst());
+            // If neither is wanted, the leader may have nobody to hand over to.
+            Comparator<Integer> selfLast = Comparator.comparing(node -> node == state.self);
+            drop(now, unwanted.stream().min(selfLast).orElse(now.swapping().getFirst()));
             return;
         }
         for (int learner : now.learners()) {

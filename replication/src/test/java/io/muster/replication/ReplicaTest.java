@@ -266,6 +266,25 @@ class ReplicaTest {
     }
 
     @Test
+    void aMoveEndsThoughANewPlanWantsNoneOfTheVotersWhileTheLeaderIsBeingReplaced() {
+        List<Integer> first = List.of(b.id, c.id, newcomer().id);
+        for (int step = 0; step < 2; step++) {
+            group.run(1000);
+            a.replica.leader().moveTo(1, first);
+        }
+        assertThat(a.replica.log().membership().swapping()).contains(a.id);
+
+        List<Integer> second = List.of(newcomer().id, newcomer().id, newcomer().id);
+        for (int step = 0; step < 20; step++) {
+            group.leaders().forEach(host -> host.replica.leader().moveTo(2, second));
+            group.run(1000);
+        }
+
+        assertThat(group.leaders().getFirst().replica.log().membership().voters())
+                .hasSameElementsAs(second);
+    }
+
+    @Test
     void aDeposedLeaderCannotVouchForAWipedVoterThatItTakesForALearner() {
         Host d = newcomer();
         moveTo(a, a, b, d);
