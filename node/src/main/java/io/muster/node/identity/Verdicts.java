@@ -130,7 +130,13 @@ final class Verdicts {
 
     /** A node that shares none of its groups comes to accept a folder that has proved itself in them. */
     boolean mustStartOver() {
-        return !refusers.isEmpty() && !replicas.isDiskProven();
+        return !refusers.isEmpty()
+                && (!replicas.isDiskProven() || refusers.stream().anyMatch(this::isPartnerByMap));
+    }
+
+    /** The folder may have lost, or never had, its replica of the only group that they share. */
+    private boolean isPartnerByMap(KnownPeer peer) {
+        return map.get().groups().stream().anyMatch(group -> group.nodes().containsAll(List.of(self, peer.id)));
     }
 
     int supporters() {

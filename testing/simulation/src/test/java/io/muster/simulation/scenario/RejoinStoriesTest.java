@@ -8,6 +8,9 @@ import static io.muster.simulation.kernel.Nanos.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.node.identity.GroupRecord;
+import io.muster.replication.HardState;
+import io.muster.replication.Replica;
 import io.muster.simulation.cluster.Answer;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -48,6 +51,41 @@ class RejoinStoriesTest extends Story {
         within(10 * SECOND, () -> !b.isMember());
         assertThat(moved.isMember()).isTrue();
         assertThat(firstEpochOf(b)).isZero();
+    }
+
+    /** Seed 131000155, in which damage to the log took the replica's record. */
+    @Test
+    void aFolderStartsOverForAPartnerWhoseGroupItHasForgotten() {
+        int shared = d.replicas().getFirst().group();
+        b.cutPower();
+        Cut unheard = network.drop(around(b));
+        b.start();
+        world.runFor(SECOND);
+        b.running().store().erase(shared);
+        HardState lost = new HardState(0, Replica.NOBODY, 0, 0, 0, true);
+        b.running()
+                .store()
+                .saveRecord(shared, GroupRecord.of(GroupRecord.Base.NONE, lost).encode());
+        world.runFor(SECOND);
+        b.cutPower();
+        MemoryDisk.Copy forgetful = b.drive().disk().copy();
+        unheard.heal();
+        Cut pair = network.drop(around(b, d));
+        b.start();
+        world.runFor(SECOND);
+        b.cutPower();
+        b.drive().disk().restore(forgetful);
+        pair.heal();
+        within(MINUTE, () -> cluster.health().primaryOf(shared) == d.id() || handOver(c, shared, d));
+        world.runFor(SECOND);
+        b.start();
+
+        untilHealthy();
+        assertThat(firstEpochOf(b)).isPositive();
+    }
+
+    private static boolean handOver(Machine from, int group, Machine to) {
+        return from.running().node().replicas().stream().anyMatch(held -> held.id == group && held.handOver(to.id()));
     }
 
     /** Seed 1021. A's clock leaves out its pause, so it takes the dead process's last answer for a fresh one. */
