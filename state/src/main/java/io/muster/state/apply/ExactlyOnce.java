@@ -258,6 +258,9 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
         if (client != null) {
+            if (call.hasAttempt() && host.rules().marksRecords() && client.findRecord(envelope.sequence(), record)) {
+                Withdrawals.beforeReplacing(client, record);
+            }
             record.sequence = envelope.sequence();
             record.fingerprint = envelope.fingerprint();
             record.slot = Slots.ofKey(envelope.objectKey());

@@ -90,7 +90,7 @@ final class KnownCalls {
 
     /** The client that has the call's record, which is then in {@link #record}. */
     private @Nullable Client findRecord(@Nullable Client client, Envelope envelope) {
-        if (client != null && client.findRecord(envelope.sequence(), record) && !isVacatedBy(envelope)) {
+        if (client != null && client.findRecord(envelope.sequence(), record) && !isVacatedBy(client, envelope)) {
             return client;
         }
         if (client != null && client.isPositional() && PositionNumbers.findLastEqualRead(client, envelope, record)) {
@@ -98,12 +98,12 @@ final class KnownCalls {
         }
         Clients others = clientsOfOtherKinds(envelope.call());
         Client holder = others == null ? null : SharedNumbers.findRecord(others, envelope, record);
-        return holder == null || isVacatedBy(envelope) ? null : holder;
+        return holder == null || isVacatedBy(holder, envelope) ? null : holder;
     }
 
     /** Whether the record that was just found says that this call was withdrawn, and may run afresh. */
-    private boolean isVacatedBy(Envelope envelope) {
-        return Withdrawals.isVacatedFor(record, envelope.call()) && envelope.hasFingerprint(record.fingerprint);
+    private boolean isVacatedBy(Client holder, Envelope envelope) {
+        return Withdrawals.isVacatedFor(holder, record, envelope.call()) && envelope.hasFingerprint(record.fingerprint);
     }
 
     /** The answer to a call that has no record and must not run, or null if it may. */

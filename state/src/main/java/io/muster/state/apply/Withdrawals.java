@@ -13,7 +13,9 @@ import io.muster.state.namespace.NamespaceState;
 import io.muster.state.namespace.StoredObject;
 import io.muster.state.namespace.Waiter;
 import io.muster.state.records.CallRecord;
+import io.muster.state.records.Client;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * Ends waits that nobody wants any more: their client has said so, or their {@linkplain WaitLeases lease} has lapsed. Only
@@ -38,6 +40,8 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     /** Another run's numbers begin at random, so they seldom fall so close. If they do, it asks again with the next. */
     private static final int ATTEMPTS_BOUND = 256;
 
+    private static final long REPLACED_KEPT = 64;
+
     static final byte[] LAPSED = Status.LATER.result("the call's client had not been heard from");
 
     /** What a withdrawal leaves in its call's record. An attempt's lower 28 bits follow the status, as ASCII. */
@@ -53,18 +57,43 @@ record Withdrawals(GroupNamespaces namespaces, ObjectHost host) {
     }
 
     /** Whether the record is of a withdrawal that lets this copy run afresh. */
-    static boolean isVacatedFor(CallRecord record, CallView copy) {
+    static boolean isVacatedFor(Client client, CallRecord record, CallView copy) {
         if (!record.isVacated()) {
             return false;
         }
-        if (record.form == VACATED.length || !copy.hasAttempt()) {
+        if (!copy.hasAttempt()) {
             return true;
         }
+        long[] replaced = client.replacedWithdrawals;
+        for (int at = 0; at < replaced.length; at += 2) {
+            if (replaced[at] == record.sequence && binds((int) replaced[at + 1], copy)) {
+                return false;
+            }
+        }
+        return record.form == VACATED.length || !binds(attemptIn(record), copy);
+    }
+
+    /** The record is about to be replaced, and its withdrawal must still bind if the call is vacated again. */
+    static void beforeReplacing(Client client, CallRecord record) {
+        if (record.isVacated() && record.form > VACATED.length) {
+            long[] replaced = client.replacedWithdrawals;
+            client.replacedWithdrawals = LongStream.concat(
+                            LongStream.of(record.sequence, attemptIn(record)), Arrays.stream(replaced))
+                    .limit(2 * REPLACED_KEPT)
+                    .toArray();
+        }
+    }
+
+    private static int attemptIn(CallRecord record) {
         int withdrawn = 0;
         for (int digit = 0; digit < ATTEMPT_DIGITS; digit++) {
             withdrawn |= (byte) (record.value >> (Byte.SIZE * (1 + digit))) << (DIGIT_BITS * digit);
         }
-        return Math.floorMod(withdrawn - copy.attempt(), 1 << (DIGIT_BITS * ATTEMPT_DIGITS)) >= ATTEMPTS_BOUND;
+        return withdrawn;
+    }
+
+    private static boolean binds(int withdrawn, CallView copy) {
+        return Math.floorMod(withdrawn - copy.attempt(), 1 << (DIGIT_BITS * ATTEMPT_DIGITS)) < ATTEMPTS_BOUND;
     }
 
     static boolean isLapse(CallView call) {

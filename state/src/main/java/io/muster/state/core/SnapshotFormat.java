@@ -62,6 +62,9 @@ public final class SnapshotFormat {
     /** Before any object, unless it is zero: {@link GroupClocks#faults}. */
     public static final int FAULTS = 21;
 
+    /** After a client, if it has any: its replaced withdrawals. */
+    public static final int WITHDRAWALS = 22;
+
     private SnapshotFormat() {}
 
     /** Checks how a chunk starts, and returns its entries. */

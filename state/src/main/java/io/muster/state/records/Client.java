@@ -31,6 +31,7 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
 
     private static final byte[] CHECKPOINT_TYPE_BYTES = CHECKPOINT_TYPE.getBytes(UTF_8);
     private static final byte[] CHECKPOINT_PREFIX = "$checkpoint/".getBytes(UTF_8);
+    private static final long[] NO_WITHDRAWALS = {};
     private static final int KIND_BITS = 3;
     private static final int OVERHEAD_BYTES = 180;
     private static final int BYTES_PER_RECORD = 48;
@@ -60,6 +61,9 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
      * ballot of one that is up, or twice the next ballot.
      */
     public long reviewAt;
+
+    /** The latest withdrawals whose records other runs have replaced: each a call's number and an attempt. Never changed in place. */
+    public long[] replacedWithdrawals = NO_WITHDRAWALS;
 
     Client(int kind, byte[] name, ResultPool results) {
         super(name);
@@ -256,12 +260,16 @@ public abstract sealed class Client extends Item permits NumberedClient, Positio
         copy.stamp = stamp;
         copy.touchedAt = touchedAt;
         copy.reviewAt = reviewAt;
+        copy.replacedWithdrawals = replacedWithdrawals;
         return copy;
     }
 
     @Override
     public long bytes() {
-        return OVERHEAD_BYTES + name.length + Math.max((long) recordCount() * BYTES_PER_RECORD, allocatedBytes());
+        return OVERHEAD_BYTES
+                + name.length
+                + (long) Long.BYTES * replacedWithdrawals.length
+                + Math.max((long) recordCount() * BYTES_PER_RECORD, allocatedBytes());
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.table.SavedItem;
 import io.muster.state.table.SharedResult;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 
 /** A client's numbers and a copy of its records. Results are shared with the live client, as they never change. */
@@ -28,6 +29,10 @@ final class SavedClient implements SavedItem {
         ByteWriter out = new ByteWriter().u8(SnapshotFormat.CLIENT).varint(namespace);
         out.u8(client.kind()).blob(client.name);
         out.varint(client.floor()).varint(client.stamp).varint(client.touchedAt).varint(client.reviewAt);
+        if (client.replacedWithdrawals.length > 0) {
+            out.u8(SnapshotFormat.WITHDRAWALS).varint(client.replacedWithdrawals.length / 2);
+            Arrays.stream(client.replacedWithdrawals).forEach(out::varint);
+        }
         head = out.toArray();
         cells = client.copyRecords();
         pool = client.results;

@@ -14,6 +14,7 @@ import io.muster.state.core.SnapshotFormat;
 import io.muster.state.namespace.GroupNamespaces;
 import io.muster.state.records.CallRecord;
 import io.muster.state.types.StoredType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,8 @@ final class SnapshotParser {
         default void waiter(long number, long limit, int kind, byte @Nullable [] client, long sequence) {}
 
         default void client(long generation, int kind, byte[] name, ClientNumbers numbers) {}
+
+        default void replacedWithdrawals(long[] pairs) {}
 
         /** The next of the snapshot's results, just before the first record that holds it. */
         default void result(ByteReader bytes) {}
@@ -111,6 +114,7 @@ final class SnapshotParser {
                 case SnapshotFormat.TIMER -> readTimer(in);
                 case SnapshotFormat.WAITER -> readWaiter(in);
                 case SnapshotFormat.CLIENT -> readClient(in);
+                case SnapshotFormat.WITHDRAWALS -> readWithdrawals(in);
                 case SnapshotFormat.RECORD -> readRecord(in);
                 case SnapshotFormat.END -> {
                     beginItem(NO_ITEM);
@@ -170,6 +174,13 @@ final class SnapshotParser {
         ClientNumbers numbers = new ClientNumbers(readNumber(in), readNumber(in), readNumber(in), readNumber(in));
 
         visitor.client(generation, kind, name, numbers);
+    }
+
+    private void readWithdrawals(ByteReader in) {
+        requireItem(SnapshotFormat.CLIENT);
+        long[] pairs = new long[2 * in.count()];
+        Arrays.setAll(pairs, _ -> readNumber(in));
+        visitor.replacedWithdrawals(pairs);
     }
 
     private void readRecord(ByteReader in) {

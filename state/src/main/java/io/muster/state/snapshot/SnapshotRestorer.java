@@ -144,6 +144,11 @@ public final class SnapshotRestorer implements GroupState.Restorer, SnapshotPars
         item = client;
     }
 
+    @Override
+    public void replacedWithdrawals(long[] pairs) {
+        current(Client.class).replacedWithdrawals = pairs;
+    }
+
     /** A snapshot of version 1 may hold many copies of a result. */
     @Override
     public void result(ByteReader bytes) {

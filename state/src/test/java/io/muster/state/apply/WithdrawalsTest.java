@@ -78,6 +78,25 @@ class WithdrawalsTest {
         assertThat(group.call(attempt(-77_000))).isEqualTo("item");
     }
 
+    /** Seed 110023136. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWithdrawalStillBindsItsAttemptAfterARerunHasWithdrawnToo(boolean wasWaiting) {
+        for (int run : List.of(1000, 2000, 3000)) {
+            if (wasWaiting) {
+                group.send(attempt(run));
+            }
+            assertThat(group.call(withdrawal(attempt(run)))).isEqualTo(Status.WITHDRAWN);
+        }
+        put("item");
+
+        for (Replica replica : List.of(group.restored(), group)) {
+            assertThat(replica.call(attempt(1000))).isEqualTo(Status.WITHDRAWN);
+            assertThat(replica.call(attempt(1999))).isEqualTo(Status.WITHDRAWN);
+            assertThat(replica.call(attempt(1001))).isEqualTo("item");
+        }
+    }
+
     @Test
     void aRerunsExtraReadIsNotAnsweredByAWithdrawnOne() {
         put("item");
