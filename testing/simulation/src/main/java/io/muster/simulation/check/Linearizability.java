@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,16 +47,19 @@ final class Linearizability {
      * @param promptly whether a call of unknown outcome that has an end, such as a refusal, is tried only until then
      * @param detourLimit how many calls of unknown outcome may be placed in a row; few are almost always enough
      */
-    private record Strategy(boolean bySending, boolean promptly, int detourLimit, int maxPositions) {}
+    private record Strategy(ToLongFunction<Exchange> likelyAt, boolean promptly, int detourLimit, int maxPositions) {}
+
+    private static final ToLongFunction<Exchange> BY_ANSWER = Exchange::answered;
 
     private static final List<Strategy> STRATEGIES = List.of(
-            new Strategy(false, false, 2, MAX_POSITIONS / 100),
-            new Strategy(true, true, 2, MAX_POSITIONS / 100),
-            new Strategy(false, true, 2, MAX_POSITIONS / 4),
-            new Strategy(false, true, 4, MAX_POSITIONS / 4),
-            new Strategy(false, false, 2, MAX_POSITIONS),
-            new Strategy(false, false, 4, MAX_POSITIONS),
-            new Strategy(false, false, Integer.MAX_VALUE, MAX_POSITIONS));
+            new Strategy(BY_ANSWER, false, 2, MAX_POSITIONS / 100),
+            new Strategy(Exchange::sent, true, 2, MAX_POSITIONS / 100),
+            new Strategy(Linearizability::chainsBySending, true, 2, MAX_POSITIONS / 20),
+            new Strategy(BY_ANSWER, true, 2, MAX_POSITIONS / 4),
+            new Strategy(BY_ANSWER, true, 4, MAX_POSITIONS / 4),
+            new Strategy(BY_ANSWER, false, 2, MAX_POSITIONS),
+            new Strategy(BY_ANSWER, false, 4, MAX_POSITIONS),
+            new Strategy(BY_ANSWER, false, Integer.MAX_VALUE, MAX_POSITIONS));
 
     /** By the time of their answers, so the first that has not ended bounds what can happen next. */
     private final List<Exchange> calls;
@@ -144,11 +148,9 @@ final class Linearizability {
 
         Search(Position start, Strategy strategy) {
             this.strategy = strategy;
-            movesByFirstOpen = strategy.bySending
-                    ? overlapping.stream()
-                            .map(Linearizability.this::inOrderOfSending)
-                            .toList()
-                    : overlapping;
+            movesByFirstOpen = overlapping.stream()
+                    .map(moves -> inOrder(moves, strategy.likelyAt))
+                    .toList();
             isExhaustive = !strategy.promptly;
             long latestSent = Long.MIN_VALUE;
             for (int firstOpen = 0; firstOpen <= overlapping.size(); firstOpen++) {
@@ -228,12 +230,17 @@ final class Linearizability {
         }
     }
 
+    /** A chain's calls are answered together, but each counts as sent when it reached a replica. */
+    private static long chainsBySending(Exchange call) {
+        return call.identity() == null ? call.answered() : call.sent();
+    }
+
     /** Reads stay first, and calls of unknown outcome last. */
-    private int[] inOrderOfSending(int[] moves) {
+    private int[] inOrder(int[] moves, ToLongFunction<Exchange> likelyAt) {
         Comparator<Exchange> order = comparing(
                         (Exchange call) -> !call.request().isRead())
                 .thenComparing(Exchange::isUnknown)
-                .thenComparingLong(Exchange::sent);
+                .thenComparingLong(likelyAt);
         return IntStream.of(moves)
                 .boxed()
                 .sorted(comparing(calls::get, order))
