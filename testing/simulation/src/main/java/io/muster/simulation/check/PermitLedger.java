@@ -235,8 +235,12 @@ public final class PermitLedger {
         if (entry.kind != Kind.ACQUIRE || !entry.isUnknown()) {
             return false;
         }
-        return !closedCleanly.contains(entry.client)
-                && calls(entry.claim, Kind.ACQUIRE)
+        if (closedCleanly.contains(entry.client)) {
+            return false;
+        }
+        // An unnamed call ends with EXPIRED, so the next equal one is new and says nothing of it.
+        return (entry.result.status() == Status.EXPIRED && !entry.isByName())
+                || calls(entry.claim, Kind.ACQUIRE)
                         .noneMatch(repeat ->
                                 repeat.client.equals(entry.client) && repeat.sent > entry.sent && !repeat.isUnknown());
     }

@@ -89,6 +89,16 @@ class PermitLedgerTest {
         assertFound(0, "free at the end");
     }
 
+    /** Seed 111003992. */
+    @Test
+    void anExpiredAcquireStaysInDoubtAfterANewOneSoClosingMustWarn() {
+        call(ADA, ACQUIRE, error(Status.EXPIRED));
+        call(ADA, ACQUIRE, error(Status.WAIT_LIMIT));
+        assertThat(ledger.violations(0)).isEmpty();
+        ledger.closedCleanly("ada");
+        assertFound(0, "free at the end");
+    }
+
     @Test
     void aClientThatClosedWithoutAWarningHoldsNothing() {
         call(ADA, ACQUIRE, NO_ANSWER);
