@@ -41,6 +41,9 @@ public final class History {
         /** When each was first seen. */
         final Map<SeenShortage, Long> shortages = new LinkedHashMap<>();
 
+        /** By object, the resumed waits as they were if their first limits ended them. */
+        final Map<String, List<Exchange>> firstWaits = new TreeMap<>();
+
         final Chains chains = new Chains();
 
         long dropAsked = Exchange.NEVER;
@@ -72,6 +75,14 @@ public final class History {
             throw new Violation("answered again, with " + result + ": " + attempt);
         }
         attempts.set(attempts.lastIndexOf(attempt), attempt.answeredAt(++clock, result));
+    }
+
+    /** The wait missed its deadline, was resumed under a new limit, and went on past the old one. */
+    public void outlastedFirstLimit(long namespace, Exchange attempt) {
+        namespace(namespace)
+                .firstWaits
+                .computeIfAbsent(attempt.request().name(), _ -> new ArrayList<>())
+                .add(attempt.answeredAt(++clock, ModelResult.error(Status.WAIT_LIMIT)));
     }
 
     private List<Exchange> attemptsAt(long namespace, Exchange attempt) {
@@ -143,9 +154,27 @@ public final class History {
                 .ifPresent(effect -> byObject.computeIfAbsent(seen.object, _ -> new ArrayList<>())
                         .add(Exchange.unanswered("a replica", null, effect, instant)
                                 .during(instant, instant))));
-        byObject.values()
-                .forEach(calls -> Linearizability.check(
-                        Model.of(calls.getFirst().request().type()), calls));
+        byObject.forEach((name, calls) -> checkObject(calls, namespace.firstWaits.getOrDefault(name, List.of())));
+    }
+
+    /** A resumed wait is two calls. If the first one's limit has passed, the second may have begun afresh. */
+    private static void checkObject(List<Exchange> calls, List<Exchange> firstWaits) {
+        Model model = Model.of(calls.getFirst().request().type());
+        try {
+            Linearizability.check(model, calls);
+        } catch (Violation violation) {
+            for (Exchange first : firstWaits) {
+                try {
+                    Linearizability.check(
+                            model,
+                            Stream.concat(calls.stream(), Stream.of(first)).toList());
+                    return;
+                } catch (Violation other) {
+                    violation.addSuppressed(other);
+                }
+            }
+            throw violation;
+        }
     }
 
     /** A refusal counts only if that party was told so, or does not know what became of its contribution. */

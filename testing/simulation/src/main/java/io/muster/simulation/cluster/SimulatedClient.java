@@ -20,9 +20,12 @@ import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -42,6 +45,7 @@ public final class SimulatedClient {
     private final long namespace;
     private final List<ClientSocket> sockets = new ArrayList<>(1);
     private @Nullable ClientSocket socket;
+    private final Set<ModelRequest> resumed = Collections.newSetFromMap(new IdentityHashMap<>());
     private int unanswered;
     private final Map<String, SharedBarrier> barriers = new HashMap<>();
     private boolean warnedByClose;
@@ -101,6 +105,7 @@ public final class SimulatedClient {
         world.note(process, request);
         Exchange attempt = cluster.history().sent(process.toString(), namespace, identity, request);
         Answer answer = new Answer(attempt);
+        long sentAt = world.now();
         CompletableFuture<?> call = identity == null && request.type().equals("barrier")
                 ? barriers.computeIfAbsent(
                                 request.name(),
@@ -110,6 +115,12 @@ public final class SimulatedClient {
                 : submit(request, view, identity != null);
         follow(call, request.isNamedArrival()).then(result -> {
             world.note(process, world.isTracing() ? request + " -> " + result : "");
+            // A node's clock may run fast.
+            if (resumed.remove(request)
+                    && request.hasWaitLimit()
+                    && (world.now() - sentAt) * 5 / 4 / Nanos.MILLISECOND >= request.waitLimitMillis()) {
+                cluster.history().outlastedFirstLimit(namespace, attempt);
+            }
             cluster.history().answered(attempt, result);
             answer.give(result);
         });
@@ -220,6 +231,7 @@ public final class SimulatedClient {
                         return CompletableFuture.failedFuture(failure);
                     }
                     world.count(process, "wait resumed after a deadline");
+                    resumed.add(request);
                     return submit(request, muster, false);
                 });
     }

@@ -40,6 +40,20 @@ class HistoryTest {
         isBrokenBy(() -> call(GET, 0), "not linearizable");
     }
 
+    /** Seed 110014327. This one is bad until the wait is known to have been two calls. */
+    @Test
+    void aResumedArrivalMayBeWithdrawnAtItsFirstLimitButCountsOnlyOnce() {
+        Exchange wait = send(AWAIT.withWaitLimit(100));
+        ModelRequest alone = ModelRequest.of("barrier", "step", "await", 1);
+        fail(send(alone), Status.FAILED);
+        call(alone, 0);
+        call(AWAIT, 1);
+        answer(wait, 1);
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
+        history.outlastedFirstLimit(RUN, wait);
+        isBrokenBy(() -> call(AWAIT, 2), "not linearizable");
+    }
+
     @Test
     void anUnknownCallHappensLateOrNeverButNotTwice() {
         send(ADD);
