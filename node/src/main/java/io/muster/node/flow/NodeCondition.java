@@ -22,7 +22,8 @@ public final class NodeCondition {
     private long awaitedTicket;
     private long lastSynced;
     private long waitingSince;
-    private long slowSince;
+    private long slowMillis;
+    private long lastSlowAt;
     private long slowUntil;
     private boolean slow;
     private boolean stalled;
@@ -142,8 +143,10 @@ public final class NodeCondition {
         stalled = now - waitingSince > electionMillis;
         // Taking over costs up to four syncs: for the last entries and for the vote, each behind one under way.
         if (now - waitingSince > electionMillis / 4) {
-            slowSince = slow ? slowSince : now;
-            slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + now - slowSince, LONGEST_DOUBT_MILLIS);
+            // Were the lulls counted too, the doubt would feed itself, and a rare slow sync would keep it up for good.
+            slowMillis = (slow ? slowMillis : 0) + now - Math.max(waitingSince, lastSlowAt);
+            lastSlowAt = now;
+            slowUntil = now + Math.min(SHORTEST_DOUBT_MILLIS + slowMillis, LONGEST_DOUBT_MILLIS);
         }
         if (slow != (now < slowUntil)) {
             slow = !slow;
