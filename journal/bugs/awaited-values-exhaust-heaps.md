@@ -11,6 +11,9 @@ same.
 **Fix.** They reserve their results before they change anything. Those that free room are never refused for a result, but only one may
 pass the ceiling at a time. See [the rule](../admission.md).
 
+We later tried the same kind on three real nodes of 256 MiB that held 80 vectors of 1 MiB. Bursts of 320 `put`, `remove` or sparse `merge-and-get`
+calls, named or not, ended no node. The first two all succeeded, and most of the third were refused for lack of room.
+
 **Cost.** Such calls are refused sooner on a nearly full node. A log of version 3 that holds such a burst still needs the heap for all
 its results.
 

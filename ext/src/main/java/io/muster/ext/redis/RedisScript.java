@@ -39,6 +39,9 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
 
     private static final int MAX_REPLY_BYTES = MAX_REPLIES_BYTES - LONG_REPLIES_BYTES;
 
+    /** Of a transaction's replies that were made and then replaced by an error. */
+    private static final int MOST_DROPPED_BYTES = 2 * MAX_REPLIES_BYTES;
+
     private static final byte[] LEFT_OUT =
             "-NOREPLY the transaction ran, but this reply is past its 16 MiB\r\n".getBytes(UTF_8);
 
@@ -118,15 +121,17 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         Resp reply = new Resp(new ByteWriter(), version);
         Answers answers = new Answers();
         boolean overflowed = false;
+        long droppedBytes = 0;
         for (int i = 0; i < steps.size(); i++) {
             long room = MAX_REPLIES_BYTES - answers.bytes - (long) (steps.size() - i - 1) * LEFT_OUT.length;
             // Skipped, or else ten thousand reads could each copy 16 MiB for nothing.
             boolean skipped = overflowed && steps.get(i).command.onlyReads();
             if (!skipped) {
-                run(steps.get(i), space, reply, Math.min(room, MAX_REPLY_BYTES));
+                droppedBytes += run(steps.get(i), space, reply, Math.min(room, MAX_REPLY_BYTES));
             }
             boolean leftOut = skipped || reply.out().size() > room;
-            overflowed |= leftOut;
+            overflowed |= leftOut
+                    || (droppedBytes > MOST_DROPPED_BYTES && space.rules().admitsEveryCall());
             answers.add(leftOut ? LEFT_OUT : reply.out().take());
         }
         space.publish();
@@ -137,8 +142,12 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         return reply.out().size() > MAX_REPLIES_BYTES;
     }
 
-    /** @param roomForOldValue how long a reply may be if nothing else will be left of the value that it shows */
-    private static void run(Step step, Keyspace space, Resp reply, long roomForOldValue) {
+    /**
+     * Returns how much of a reply it made in vain.
+     *
+     * @param roomForOldValue how long a reply may be if nothing else will be left of the value that it shows
+     */
+    private static int run(Step step, Keyspace space, Resp reply, long roomForOldValue) {
         reply.out().clear();
         RedisError error;
         try {
@@ -155,7 +164,7 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
             }
             step.command.body.run(space, step.words, reply);
             if (reply.out().size() <= MAX_REPLY_BYTES) {
-                return;
+                return 0;
             }
             error = RedisError.longReply();
         } catch (RedisError refused) {
@@ -163,8 +172,10 @@ public record RedisScript(int version, boolean whole, List<Step> steps) {
         } catch (Refusal refusal) {
             error = translate(refusal.result());
         }
+        int dropped = reply.out().size();
         reply.out().clear();
         reply.error(error.reply());
+        return dropped;
     }
 
     private static RedisError translate(byte[] result) {

@@ -136,6 +136,17 @@ class RedisCallTest {
     }
 
     @Test
+    void aTransactionSoonStopsMakingRepliesThatAreTooLongToGive() {
+        group.send(generated(2, 1).call("value", "k", "set", "x".repeat(9_000_000)));
+        String[] commands = new String[10];
+        Arrays.fill(commands, "MGET k k");
+        commands[9] = "INCR {k}n";
+
+        assertThat(replies(group.call(script(generated(1, 1), true, commands))))
+                .matches("(-ERR the reply is over[^-]*){2}(-NOREPLY[^-]*){7}:1");
+    }
+
+    @Test
     void aValueThatIsTooLongToReturnIsLeftAsItWas() {
         group.send(generated(2, 1).call("value", "k", "set", new byte[17 << 20]));
 
