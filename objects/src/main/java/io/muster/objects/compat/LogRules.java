@@ -229,6 +229,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, a withdrawal bound nothing once another run had replaced its record. */
+    public boolean keepsReplacedWithdrawals() {
+        return isSince(4);
+    }
+
     /** Before, the end of any other wait cut short the time for which a lapsed wait's client is remembered. */
     public boolean keepsLapsedClients() {
         return isSince(4);

@@ -258,7 +258,9 @@ final class ExactlyOnce {
         CallView call = envelope.call();
         Waiter waiter = host.ending() == ObjectHost.Ending.PARKED ? host.addWaiter(client, envelope) : null;
         if (client != null) {
-            if (call.hasAttempt() && host.rules().marksRecords() && client.findRecord(envelope.sequence(), record)) {
+            if (call.hasAttempt()
+                    && host.rules().keepsReplacedWithdrawals()
+                    && client.findRecord(envelope.sequence(), record)) {
                 Withdrawals.beforeReplacing(client, record);
             }
             record.sequence = envelope.sequence();
