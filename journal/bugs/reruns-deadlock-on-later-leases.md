@@ -1,0 +1,14 @@
+# Reruns wait for each other's later leases in two semaphores
+
+**Found by** the independent check of a record of both clients' requests. It is open.
+
+**How it shows.** Two named workers take locks A and B one at a time, in opposite orders, and each is killed while it holds its second.
+Each rerun waits for ever for its first lock, which the other's dead run holds.
+
+**Cause.** A semaphore lends a dead run's permits only while that worker's rerun waits in the same semaphore, which is the fix of
+two-reruns-wait-for-each-others-leases. It does not hear of a rerun that waits elsewhere.
+
+**What a fix needs.** A rerun does not know which semaphores its program will use later, so every group would have to find its leases by
+its name. That has not been tried.
+
+**Test.** `test_reruns_get_past_each_others_later_leases_in_two_semaphores` is expected to fail.
