@@ -132,6 +132,10 @@ final class SnapshotDownload {
         if (number != received || complete || !fits) {
             return;
         }
+        if (partial == null && !hasRoomForCopiesOf(chunkBytes)) {
+            refuse(Absence.Cause.NO_HEAP_FOR_REFILL);
+            return;
+        }
         received++;
         ByteWriter chunk = partial == null ? new ByteWriter(chunkBytes) : partial;
         chunk.raw(slice.array(), slice.position(), slice.remaining());
@@ -139,6 +143,12 @@ final class SnapshotDownload {
         if (partial == null) {
             onChunk(chunk.array().length == chunkBytes ? chunk.array() : chunk.toArray());
         }
+    }
+
+    /** An item is one chunk however large it is, and a peer with a larger heap may hold one that this node would never take. */
+    private boolean hasRoomForCopiesOf(int chunkBytes) {
+        return chunkBytes <= services.settings().largestFrameBytes() + SnapshotJob.Save.BACKLOG_BYTES
+                || 2L * chunkBytes <= services.memory().bearableBytes();
     }
 
     private void onChunk(byte[] chunk) {
