@@ -32,6 +32,14 @@ Every step needs somebody who is better off, so when all nodes are unfit nothing
 **Clients' own links** needed no change. A client has one connection, so its ping or the answer waits behind the lost packet, and it moves.
 With packets over 1,500 bytes lost from or to one node's clients, the longest wait was 0.4 s in Python and 1.0 s in Java, and no call failed.
 
+**A busy cluster.** Three fresh nodes shared one core of a loaded machine under `bench round --seconds=15 --warmup=0`, old and new in turn.
+No link was called faulty, and no call failed. The elections are those of [starved nodes](../suspected-stalls.md), and vary far more from run to run than between the two.
+
+| Load | Elections in each run, before | After |
+|---|---|---|
+| 2,000 workers, 64 KiB | 2, 0, 3, 15, 0, 0, 4, 0, 17, 10, 25: 76 in all | 15, 0, 11, 0, 6, 5, 6, 0, 15, 0, 17: 75 in all |
+| 200 workers, 1 MiB, `--bulk=16` | 26, 34, 29: 89 in all | 54, 38, 15: 107 in all |
+
 **Cost.** Large calls wait about 7 s when the fault begins. Loss in both directions used to be survived in 1.7 s, because the stalled bulk connection's
 closing started an election. Each lane in use has up to two receipts a second. A node that kept losing its primaries waited up to 64 s to get them
 back, with `status` unhealthy long after the sixth such fault had ended. That is now 32 s at most, so a node that flaps disturbs callers twice as often.
