@@ -26,6 +26,8 @@ final class LongCalls {
     /** The replicas' offers of room may not yet show a call that was taken so lately. */
     private static final long OFFERS_LAG_MILLIS = 100;
 
+    private static final int LARGE_FOR_A_LOW_DISK = 1 << 20;
+
     private final ReplicaServices services;
     private long lastLargeAt;
     private int lastLargeBytes;
@@ -40,7 +42,7 @@ final class LongCalls {
     boolean admit(CallSection calls, Primary primary) {
         long now = services.clock().now();
         long unreported = now - lastLargeAt < OFFERS_LAG_MILLIS ? lastLargeBytes : 0;
-        if (calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES
+        if ((calls.length() <= Limits.MODEST_PAYLOAD_BYTES + EntryBatch.ENTRY_BYTES && !strainsADisk(calls, primary))
                 || primary.room().forRecords() - unreported >= (long) Room.PER_BYTE_OF_LONG_CALL * calls.length()) {
             if (calls.length() >= Replicas.KEPT_RUN_BYTES) {
                 lastLargeAt = now;
@@ -65,6 +67,18 @@ final class LongCalls {
             }
         } while (run.next());
         return false;
+    }
+
+    /** Even a call that will be refused is logged. It may be a checkpoint, which may use the reserve twice. */
+    private static boolean strainsADisk(CallSection calls, Primary primary) {
+        if (calls.length() < LARGE_FOR_A_LOW_DISK || !primary.room().diskLow()) {
+            return false;
+        }
+        Room room = primary.room();
+        Envelopes run = new Envelopes().wrap(calls.bytes(), calls.offset(), calls.length());
+        long length = run.next() ? run.end() - run.start() : 0;
+        return length >= LARGE_FOR_A_LOW_DISK
+                && 2 * room.forRecords() - room.forData() < Room.PER_BYTE_OF_LONG_CALL * length;
     }
 
     /** The call keeps its identity and fingerprint, so a refusal is recorded as usual, and a copy gets its old result. */

@@ -59,6 +59,19 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
+    void largeWritesThatAreRefusedStayOutOfTheLog() {
+        SimulatedClient writer = clientOnlyOf(a);
+        assertReturns(writer.call(ModelRequest.of("value", "small", "set", new byte[MIB / 4])), null);
+        List.of(a, b, c).forEach(machine -> machine.drive().disk().setCapacity(4 * MIB));
+        world.runFor(SECOND);
+        long logBefore = a.running().store().logBytes();
+        Answer large = writer.follow(writer.muster().callAsync("value", "large", "set", new byte[3 * MIB]));
+
+        assertThat(resultOf(large).status()).isEqualTo(Status.FULL);
+        assertThat(a.running().store().logBytes()).isLessThan(logBefore + MIB);
+    }
+
+    @Test
     void aBurstOfSparseMergesIsRefusedBeforeItOutgrowsTheDisk() {
         SimulatedClient writer = clientOnlyOf(a);
         SparseDoubles sparse = new SparseDoubles(8 << 10, new int[] {7}, new double[] {1});
