@@ -20,13 +20,13 @@ import io.muster.simulation.kernel.Tally;
 import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.kernel.World;
 import io.muster.simulation.workload.AbandonedBackups;
-import io.muster.simulation.workload.Backup;
 import io.muster.simulation.workload.Crowds;
 import io.muster.simulation.workload.PermitContests;
 import io.muster.simulation.workload.Probes;
 import io.muster.simulation.workload.RandomCalls;
 import io.muster.simulation.workload.Restoration;
 import io.muster.simulation.workload.ShortNamespace;
+import io.muster.simulation.workload.SimulatedBackup;
 import io.muster.simulation.workload.Stampedes;
 import io.muster.simulation.workload.TaskRun;
 import io.muster.simulation.workload.TrainingRun;
@@ -60,7 +60,7 @@ public final class SeededRun {
     private final boolean endsWithRestore;
 
     /** If there is one, restoring it is all the work. */
-    private final @Nullable Backup backup;
+    private final @Nullable SimulatedBackup backup;
 
     private final Setup setup;
     private final boolean shortOfMemory;
@@ -77,7 +77,7 @@ public final class SeededRun {
             Tally tally,
             @Nullable Throwable violation) {}
 
-    private SeededRun(World world, long seed, boolean otherWay, @Nullable Backup backup) {
+    private SeededRun(World world, long seed, boolean otherWay, @Nullable SimulatedBackup backup) {
         this.world = world;
         this.backup = backup;
         this.dice = world.newDice();
@@ -201,7 +201,7 @@ public final class SeededRun {
 
     /** The new cluster is drawn afresh, and has faults of its own. */
     private void restoreIntoNewCluster(List<Fault> favoured) {
-        Backup taken = new Backup(cluster, dice.split());
+        SimulatedBackup taken = new SimulatedBackup(cluster, dice.split());
         cluster.liveClients().forEach(SimulatedClient::kill);
         cluster.machines().forEach(Machine::crash);
         new SeededRun(world, dice.nextLong(), false, taken).play(favoured);

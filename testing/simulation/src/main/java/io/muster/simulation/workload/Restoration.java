@@ -21,7 +21,7 @@ public final class Restoration implements Workload {
     private static final long ATTEMPT = 1;
 
     private final Cluster cluster;
-    private final Backup backup;
+    private final SimulatedBackup backup;
     private final Dice dice;
     private final NavigableMap<Integer, Lane> lanes = new TreeMap<>();
     private int lanesLoaded;
@@ -34,7 +34,7 @@ public final class Restoration implements Workload {
 
     private record Piece(int start, int end, ByteWriter bytes) {}
 
-    public Restoration(Cluster cluster, Backup backup) {
+    public Restoration(Cluster cluster, SimulatedBackup backup) {
         this.cluster = cluster;
         this.backup = backup;
         dice = cluster.world().newDice();

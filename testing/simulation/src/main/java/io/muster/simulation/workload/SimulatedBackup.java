@@ -30,7 +30,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A copy of every group of a cluster at rest, and what a read of each object in its default namespace gives. */
-public final class Backup {
+public final class SimulatedBackup {
     /** Too long for one part of a snapshot, so that a restore has it half loaded for a while. */
     private static final int LONG_VECTOR = 40_000;
 
@@ -39,7 +39,7 @@ public final class Backup {
     final Map<ModelRequest, ModelResult> reads = new LinkedHashMap<>();
     private final NavigableMap<Integer, GroupState> states = new TreeMap<>();
 
-    public Backup(Cluster cluster, Dice dice) {
+    public SimulatedBackup(Cluster cluster, Dice dice) {
         addLargeMap(cluster, dice);
         for (int slot = 0;
                 slot <= Slots.DIRECTORY;
