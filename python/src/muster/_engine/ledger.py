@@ -87,4 +87,5 @@ def _needs_owner(call: Call) -> bool:
         return False
     if call.result is None:
         return call.may_have_happened()
-    return not call.is_repeatable() and call.result.status not in (Status.WAIT_LIMIT, Status.DELETED, Status.WITHDRAWN)
+    came_to_nothing = (Status.WAIT_LIMIT, Status.DELETED, Status.WITHDRAWN, Status.FAILED, Status.FULL)
+    return not call.is_repeatable() and call.result.status not in came_to_nothing

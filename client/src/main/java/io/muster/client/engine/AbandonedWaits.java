@@ -137,6 +137,8 @@ final class AbandonedWaits {
         return result == null
                 || !(call.effect().isRepeatable()
                         || call.tookNothing(result)
+                        || result.status() == Status.FAILED
+                        || result.status() == Status.FULL
                         || result.status() == Status.WAIT_LIMIT
                         || result.status() == Status.DELETED);
     }
