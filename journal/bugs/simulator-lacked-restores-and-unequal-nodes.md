@@ -19,4 +19,5 @@ ended in the time allowed, so a part now gets only what the map says that it own
 [a stray copy turned clients against a sole node](stray-copy-turns-client-against-sole-node.md).
 
 **What is left.** In seed 210005159, the founder of a cluster that had grown to two voters came back at a new address, on a copy from when it was alone. It knew no
-peer and no peer knew its address, so it waited for `trust-disk` as a cluster of one, and the real cluster stayed stuck. No answer was wrong. Such a seed still fails.
+peer and no peer knew its address, so it waited for `trust-disk` as a cluster of one, and the real cluster stayed stuck. No answer was wrong. Such a seed still fails, and
+`SoleFounderStoriesTest.anEarlyCopyAtANewAddressIsRefilled` is expected to. Only the operator can bring the two together.

@@ -32,6 +32,8 @@ public final class History {
 
     private long clock;
 
+    private record Span(long from, long to) {}
+
     private record SeenShortage(String object, String cause, Shortage shortage) {}
 
     private static final class Namespace {
@@ -39,7 +41,7 @@ public final class History {
         final Map<Object, List<Exchange>> calls = new LinkedHashMap<>();
 
         /** When each was first seen. */
-        final Map<SeenShortage, Long> shortages = new LinkedHashMap<>();
+        final Map<SeenShortage, Span> shortages = new LinkedHashMap<>();
 
         /** By object, the resumed waits as they were if their first limits ended them. */
         final Map<String, List<Exchange>> firstWaits = new TreeMap<>();
@@ -55,6 +57,16 @@ public final class History {
         History history = new History();
         for (Exchange exchange : record) {
             history.attemptsAt(0, exchange).add(exchange.during(exchange.sent(), exchange.answered() + 1));
+            ModelRequest request = exchange.request();
+            if (request.isContribution()
+                    && exchange.ended(Status.FULL)) { // No replica is watched, so the answer is the witness.
+                Span span = new Span(exchange.sent(), exchange.answered() + 1);
+                Stream.of(
+                                new Shortage.Refusal(request.number(1), request.number(2)),
+                                new Shortage.Forgetting(Long.MAX_VALUE))
+                        .map(shortage -> new SeenShortage(request.name(), exchange.toString(), shortage))
+                        .forEach(seen -> history.namespace(0).shortages.put(seen, span));
+            }
         }
         return history;
     }
@@ -115,7 +127,10 @@ public final class History {
 
     /** Every replica reports it, and so does every replay. The cause tells the logged calls apart. */
     public void ranShort(long namespace, String allreduce, String cause, Shortage shortage) {
-        namespace(namespace).shortages.putIfAbsent(new SeenShortage(allreduce, cause, shortage), ++clock);
+        clock++;
+        namespace(namespace)
+                .shortages
+                .putIfAbsent(new SeenShortage(allreduce, cause, shortage), new Span(clock, clock));
     }
 
     public List<ModelRequest> looksAtEveryObject(long namespace) {
@@ -150,10 +165,10 @@ public final class History {
                 throw new Violation("ran although its namespace was gone by " + end + ": " + call);
             }
         }
-        namespace.shortages.forEach((seen, instant) -> effectOf(seen, namespace)
+        namespace.shortages.forEach((seen, span) -> effectOf(seen, namespace)
                 .ifPresent(effect -> byObject.computeIfAbsent(seen.object, _ -> new ArrayList<>())
-                        .add(Exchange.unanswered("a replica", null, effect, instant)
-                                .during(instant, instant))));
+                        .add(Exchange.unanswered("a replica", null, effect, span.from)
+                                .during(span.from, span.to))));
         byObject.forEach((name, calls) -> checkObject(calls, namespace.firstWaits.getOrDefault(name, List.of())));
     }
 

@@ -97,7 +97,7 @@ public record ModelRequest(
         return requireNonNull(arguments.get(index));
     }
 
-    long number(int index) {
+    public long number(int index) {
         return (Long) argument(index);
     }
 

@@ -157,6 +157,16 @@ class HistoryTest {
     }
 
     @Test
+    void inARealClustersRecordOnlyAnAnswerOfFullShowsARefusal() {
+        Exchange aborted = new Exchange("bob", false, null, total(0), 3, 4, ModelResult.error(Status.ABORTED));
+        Exchange unknown =
+                Exchange.unanswered("ada", null, contribution(0, 0, 1), 1).during(1, 2);
+        Exchange refused = unknown.answeredAt(2, ModelResult.error(Status.FULL));
+        assertThatCode(History.of(List.of(refused, aborted))::check).doesNotThrowAnyException();
+        assertThatThrownBy(History.of(List.of(unknown, aborted))::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
     void aContributionThatSucceededHasNotFailedItsRound() {
         call(contribution(0, 1, 1), null);
         ranShort(new Shortage.Refusal(0, 1));

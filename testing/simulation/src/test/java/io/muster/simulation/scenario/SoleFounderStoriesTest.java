@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A founds the cluster alone, so an early copy of its folder knows nobody whom it could ask. */
 class SoleFounderStoriesTest extends Story {
@@ -50,6 +51,19 @@ class SoleFounderStoriesTest extends Story {
 
         assertThat(cluster.operator().trustDisk(a)).isTrue();
         assertReturns(read, 3);
+    }
+
+    /** Seed 210005159. */
+    @Test
+    @ExpectedToFail("It knows no peer, and no peer knows its address")
+    void anEarlyCopyAtANewAddressIsRefilled() {
+        MemoryDisk.Copy early = copyAndGrow();
+        a.cutPower();
+        a.drive().disk().restore(early);
+        cluster.readdress(a, "moved:7400");
+        a.start();
+
+        within(20 * SECOND, () -> a.running().node().map().members().size() > 1);
     }
 
     @ParameterizedTest
