@@ -2,8 +2,8 @@
 
 **Found by** the simulator, in seed 210000189, once it [harmed disks in groups of two](simulator-lacked-restores-and-unequal-nodes.md).
 
-**How it showed.** One of two founders lost its disk, and `init` was run on it again. It waited for ever to be admitted. `status` said to start it, and
-did not offer `trust-disk`, which the manual says that the survivor needs.
+**How it showed.** One of two founders lost its disk, and `init` was run on it again. It waited for ever to be admitted, and the cluster
+served nothing. On real processes that repeats with the second founder, even after `trust-disk`. The first has another way in, which the simulator lacks.
 
 **Cause.** A late founder joins only on the directory's word, and a directory of two has no majority without it.
 

@@ -149,6 +149,11 @@ public enum LogRules {
         return isSince(4);
     }
 
+    /** Before, the room of an entry was the heap's alone. */
+    public boolean takesSlightCallsOnLowDisks() {
+        return isSince(4);
+    }
+
     /** About the most heap that so much data takes. Before, even the largest array was taken to waste its own size. */
     public long footprint(long payloadBytes) {
         return isSince(4) ? Footprint.onAnyHeap(payloadBytes) : Footprint.atMost(payloadBytes);

@@ -27,6 +27,9 @@ final class RoomAccount {
     /** And beside that, enough for a record and a map's entry. */
     private static final int PREPAID_PER_CALL = 128;
 
+    /** Enough for a new client and a short result. */
+    private static final int SLIGHT_RECORD_BYTES = 1 << 10;
+
     private static final int RESERVE_SHARES = 8;
 
     /** Larger checkpoints leave some room for those that add no more than this. */
@@ -283,7 +286,7 @@ final class RoomAccount {
             return;
         }
         long total = data + moreData + records + expected + moreRecords;
-        if (reserved > 0 && total <= reserved) {
+        if ((reserved > 0 && total <= reserved) || isSlightOnLowDisk(data + moreData, total)) {
             return;
         }
         long charge = total - prepaid;
@@ -296,6 +299,16 @@ final class RoomAccount {
         if (charge > 0 && needsGrant && charge > room.ceiling() - clocks.charged) {
             throw putOff(charge);
         }
+    }
+
+    /** An unnamed client's records go by themselves, and one replica's full disk must not stop every counter. */
+    private boolean isSlightOnLowDisk(long allData, long total) {
+        return room.diskLow()
+                && room.forRecords() != Room.NONE.forRecords()
+                && !named
+                && allData == 0
+                && total <= SLIGHT_RECORD_BYTES
+                && rules().takesSlightCallsOnLowDisks();
     }
 
     /**

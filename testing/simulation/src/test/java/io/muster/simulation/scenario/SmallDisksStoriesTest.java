@@ -72,6 +72,21 @@ class SmallDisksStoriesTest extends Story {
     }
 
     @Test
+    void aCounterStillCountsWhileAnotherProgramHasFilledOneDisk() {
+        assertReturns(send(ADD), 1L);
+        c.drive().disk().setCapacity(c.drive().disk().usedBytes() + MIB / 4);
+        world.runFor(SECOND);
+
+        assertReturns(send(ADD), 2L);
+        assertThat(call(ModelRequest.of("value", "model", "set", new byte[100])).status())
+                .isEqualTo(Status.FULL);
+
+        c.drive().disk().setCapacity(DISK_BYTES);
+        world.runFor(SECOND);
+        assertReturns(send(ModelRequest.of("value", "model", "set", new byte[MIB / 8])), null);
+    }
+
+    @Test
     void aBurstOfSparseMergesIsRefusedBeforeItOutgrowsTheDisk() {
         SimulatedClient writer = clientOnlyOf(a);
         SparseDoubles sparse = new SparseDoubles(8 << 10, new int[] {7}, new double[] {1});
