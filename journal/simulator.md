@@ -139,5 +139,47 @@ These ran beside other work, on each hour's code. Seeds from 70,000,000 favoured
 ## The campaign from seed 80,000,000, on a6c3c602
 
 It was stopped after 59,326 of its 100,000 seeds, since the machine was needed for other checks. None showed a wrong answer, and five failed.
-80020163, 80053373 and 80031491 are in the table above. 80056910 made no progress under a tiny budget and passes on 60c23af3; we did not trace its cause.
+80020163, 80053373 and 80031491 are in the table above. 80056910 has the cause of 80020163: with only that fix switched on, 100 s into
+its run on a6c3c602, its barrier opened within 8 s.
 80043665 is an allreduce that the search cannot decide, like 61344103. 6,000 seeds from 81,000,000 passed on 60c23af3. A clean run of 100,000 seeds is still owed.
+
+## The campaigns from seed 110,000,000
+
+No build has passed 100,000 seeds. Each row is one range with no gaps, and plain seeds are those of `muster simulate`. Seeds from 120,000,000
+favoured one to three faults, drawn by `SplittableRandom(seed)`. Those from 130,000,000 did too, on a patched simulator: even ones ran only
+semaphores, odd ones only random calls and chains, and twice as many were short of memory.
+
+| Commit | First seed | Seeds | Failed | Stopped unfinished |
+|---|---|---|---|---|
+| 1bcb7d91 | 110,000,000 | 33,640 | 5 | 2 |
+| 1bcb7d91 | 120,000,000 | 2,174 | 0 | 0 |
+| 1bcb7d91 | 130,000,000 | 12,011 | 5 | 1 |
+| 65a76fc7 | 111,000,000 | 28,976 | 7 | 0 |
+| 65a76fc7 | 131,000,000 | 7,951 | 3 | 0 |
+| a1a5d282 | 112,000,000 | 3,136 | 2 | 0 |
+| a1a5d282 | 121,000,000 | 957 | 0 | 0 |
+| b34306d8 | 113,000,000 | 5,652 | 4 | 1 |
+| b34306d8 | 122,000,000 | 1,672 | 1 | 0 |
+| a121f0ed | 114,000,000 | 11,191 | 5 | 0 |
+
+| Seeds | Cause |
+|---|---|
+| 130003058 | **A wrong answer**, fixed: [a rerun was given a released lease](bugs/rerun-given-a-released-lease.md). |
+| 112000381, 113000286, 113003466, 113005282 | **A wrong answer**, fixed: [an old refusal answered a new wait](bugs/old-refusal-answers-a-new-wait.md). |
+| 110023136 | Leaked permits, fixed: [a late copy outlived two withdrawals](bugs/late-copy-outlives-two-withdrawals.md). |
+| 110000171, 110006978 | Fixed: [a bystander recorded a stray copy](bugs/bystander-records-a-stray-copy.md). |
+| 110005910 | Fixed: [a waiting entry was blamed for two deaths](bugs/waiting-entry-blamed-for-two-deaths.md). |
+| 131000155 | Fixed: [a forgotten partner was taken for a bystander](bugs/forgotten-partner-taken-for-a-bystander.md). |
+| 111018107 | Fixed: [a move stuck in a swap](bugs/move-stuck-in-an-unwanted-swap.md). |
+| 130010303, 111012164 | Fixed: [a rare slow sync kept primaries away](bugs/rare-slow-sync-keeps-primaries-away.md). |
+| 110014327, 111023559, 130009785 | The check's, mended. A resumed wait was withdrawn at its first limit and made again, and the check took it for one wait with no gap. |
+| 111003992, 111028685, 131007878 | The check's, mended. An unnamed `acquire` ended `EXPIRED` with its permits held, and no clean `close` followed. The ledger took the next equal call for its answer. |
+| 130000603, 131005261 | The search could not decide a map with many calls side by side. With chained calls tried in the order they began, both pass in under 10 s. |
+| 130002709, and the unfinished 110015968, 110030673 and 130005573 | The search could not decide them, and all pass on 6d980b85, which records what allreduces refused. We saw that it was an allreduce in all but 110030673. |
+| 114003939 | **Open: a permit leaked past a clean `close`.** A rerun's `reacquire` was granted after its caller had given up. Its next one reached its limit, because another worker's rerun had overdrawn the semaphore. The client takes that answer to mean that the lease is not held. It should keep the earlier grant in mind. |
+| 113004816 | **Open.** Two copies of a folder started over at once, and a bystander recorded the one that lost, since it held nothing. It then became a learner beside two voters, and its refusal left only a salvage. The next idea is to record no process for holding nothing. |
+| 114008382, 122001131 | **Open, the simulator's.** One of two voters lost its disk while their group had a learner. That rightly takes a salvage, but the run demands progress. |
+| 112001190, 114005603 | **Open, the simulator's.** A sole voter was rolled back and then moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |
+| 113004820, unfinished | **Open, and not fully traced.** The work stalled after a disk was harmed in a small group. Meanwhile the platform went on running workers twice, and had started over 10,000, so the run was too slow to reach its limit. |
+
+"A chain went on after it had failed" and the clients' undocumented exceptions, which earlier runs had shown, did not come again.
