@@ -161,6 +161,7 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | b34306d8 | 113,000,000 | 5,652 | 4 | 1 |
 | b34306d8 | 122,000,000 | 1,672 | 1 | 0 |
 | a121f0ed | 114,000,000 | 11,191 | 5 | 0 |
+| a121f0ed | 115,000,000 | 477 | 0 | 0 |
 
 | Seeds | Cause |
 |---|---|
@@ -179,7 +180,9 @@ semaphores, odd ones only random calls and chains, and twice as many were short 
 | 114003939 | **Open: a permit leaked past a clean `close`.** A rerun's `reacquire` was granted after its caller had given up. Its next one reached its limit, because another worker's rerun had overdrawn the semaphore. The client takes that answer to mean that the lease is not held. It should keep the earlier grant in mind. |
 | 113004816 | **Open.** Two copies of a folder started over at once, and a bystander recorded the one that lost, since it held nothing. It then became a learner beside two voters, and its refusal left only a salvage. The next idea is to record no process for holding nothing. |
 | 114008382, 122001131 | **Open, the simulator's.** One of two voters lost its disk while their group had a learner. That rightly takes a salvage, but the run demands progress. |
-| 112001190, 114005603 | **Open, the simulator's.** A sole voter was rolled back and then moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |
+| 112001190, 114005603, 114009958 | **Open, the simulator's.** A sole voter was both rolled back and moved, and its replicas differ from its earlier self's. With no other node, safety is impossible. |
+| 111013599, 111014671 | **Not fully traced.** A replica refused a snapshot for want of heap, again and again, and its group had no primary. That is how [stale pieces](bugs/stale-pieces-keep-snapshot-out.md) showed, but we did not try that fix on these seeds. |
+| 114010228 | **Open, and not fully traced.** Under unequal heaps and a queue of 1,621 bytes, a crowd's large merges were logged for three minutes and never ran. Each node held 53 KB, and the limit was 436 KB or more. |
 | 113004820, unfinished | **Open, and not fully traced.** The work stalled after a disk was harmed in a small group. Meanwhile the platform went on running workers twice, and had started over 10,000, so the run was too slow to reach its limit. |
 
 "A chain went on after it had failed" and the clients' undocumented exceptions, which earlier runs had shown, did not come again.
