@@ -17,23 +17,28 @@ import io.muster.state.api.GroupState;
 import io.muster.state.core.Room;
 import io.muster.state.records.Envelope;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Applies short calls to large states in a process whose heap has no room for a second copy. They follow the rules of
- * version 3, since a log of that release may hold them already.
+ * version 3, since a log of that release may hold them already. Those of deep sums follow today's.
  */
 class WorkingCopiesTest {
     enum Story {
         SPARSE_MERGE_INTO_EVERY_STORED_VECTOR(72),
         THE_SAME_UNDER_AN_OPEN_SNAPSHOT(200),
         WIDE_MERGE_THAT_MEETS_A_NAN(72),
-        SPARSE_CONTRIBUTION_THAT_WRAPS(72);
+        SPARSE_CONTRIBUTION_THAT_WRAPS(72),
+        MERGE_INTO_A_DEEP_SUM_THAT_IS_YET_TO_BE_SAVED(200),
+        MERGE_INTO_A_DEEP_SUM_THAT_IS_BEING_SAVED(200),
+        CONTRIBUTION_TO_A_DEEP_SUM_THAT_IS_BEING_SAVED(200);
 
         final int heapMebibytes;
 
@@ -74,6 +79,9 @@ class WorkingCopiesTest {
                 case THE_SAME_UNDER_AN_OPEN_SNAPSHOT -> child.mergeSparsely(115, true);
                 case WIDE_MERGE_THAT_MEETS_A_NAN -> child.mergeWidely();
                 case SPARSE_CONTRIBUTION_THAT_WRAPS -> child.wrap();
+                case MERGE_INTO_A_DEEP_SUM_THAT_IS_YET_TO_BE_SAVED -> child.addToDeepSum(child::merge, 0);
+                case MERGE_INTO_A_DEEP_SUM_THAT_IS_BEING_SAVED -> child.addToDeepSum(child::merge, 2);
+                case CONTRIBUTION_TO_A_DEEP_SUM_THAT_IS_BEING_SAVED -> child.addToDeepSum(child::contribute, 2);
             }
         }
 
@@ -116,6 +124,38 @@ class WorkingCopiesTest {
                 assertThat(group.call(next("allreduce", "contribute", 3, party, 0, "sum", large)))
                         .isNull();
             }
+        }
+
+        private void addToDeepSum(IntFunction<CallView> term, int chunksSaved) {
+            int layers = 28;
+            group.state.allow(Room.UNLIMITED);
+            for (int layer = 0; layer < layers; layer++) {
+                assertThat(group.call(term.apply(layer))).isNull();
+            }
+            assertThat(group.state.view().bytes()).isGreaterThan(100 << 20);
+            group.state.allow(new Room(1L << 40, 24 << 20, 24 << 20, false));
+            GroupState.Snapshot snapshot = group.state.freeze();
+            for (int chunk = 0; chunk < chunksSaved; chunk++) {
+                snapshot.nextChunk();
+            }
+
+            assertThat(group.call(term.apply(layers))).isNull();
+            assertThat(snapshot.isSpoilt()).isTrue();
+        }
+
+        private CallView merge(int layer) {
+            return next("map", "merge", "k", vectorOf(layer));
+        }
+
+        private CallView contribute(int layer) {
+            return next("allreduce", "contribute", 100, layer, 0, "sum", vectorOf(layer));
+        }
+
+        /** Their bits do not overlap, so an exact sum must keep each. */
+        private static double[] vectorOf(int layer) {
+            double[] vector = new double[1 << 19];
+            Arrays.fill(vector, Math.scalb(1.1, 900 - 60 * layer));
+            return vector;
         }
 
         private CallView next(String type, String method, Object... arguments) {

@@ -111,7 +111,7 @@ abstract class Entries implements LiveObject {
 
     /** Writing the rest of an open snapshot is far quicker than keeping an old value for a good part of the keys. */
     final void beforeChanging(int keys, long freeBytes) {
-        if (snapshot != null && keys > 1) {
+        if (snapshot != null) {
             snapshot.limitByRoom(freeBytes);
         }
         if (snapshot != null && keys > 1 && weight <= (long) keys * MapSnapshot.HEAP_BYTES_PER_OLD_VALUE / 2) {

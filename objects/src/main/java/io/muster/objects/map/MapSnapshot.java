@@ -95,17 +95,18 @@ final class MapSnapshot implements LiveObject.Saved {
             keptBytes += heapBytesOf(key, old);
         }
         keepsUnfinished |= unfinished != null && key.compareTo(Objects.requireNonNull(passed)) == 0;
-        if (keptBytes > mostKeptBytes) {
+        if (allKeptBytes() > mostKeptBytes) {
             spoilt = true;
             oldValues.clear();
+            unfinished = null;
             keptBytes = 0;
             abandon();
         }
     }
 
-    /** Before a call that may change many keys. The limit lasts until the node next looks. */
+    /** Before a call that may change many keys, or one large sum. The limit lasts until the node next looks. */
     void limitByRoom(long freeBytes) {
-        mostKeptBytes = keptBytes + LiveObject.Saved.mostKeptAtOnce(freeBytes);
+        mostKeptBytes = allKeptBytes() + LiveObject.Saved.mostKeptAtOnce(freeBytes);
     }
 
     @Override
@@ -116,6 +117,10 @@ final class MapSnapshot implements LiveObject.Saved {
     @Override
     public long keptBytes() {
         mostKeptBytes = Long.MAX_VALUE;
+        return allKeptBytes();
+    }
+
+    private long allKeptBytes() {
         return keptBytes + (unfinished != null && keepsUnfinished ? StoredValues.heapBytes(unfinished) : 0);
     }
 

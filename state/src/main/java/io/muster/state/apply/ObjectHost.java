@@ -150,6 +150,9 @@ public final class ObjectHost implements Invocation {
     void update(NamespaceState in, long targetKey, StoredObject target, String name, CallView call, Replies to) {
         enter(in, targetKey, target, to);
         budget.onChange();
+        if (target.weight >= LARGE_OBJECT_BYTES) {
+            snapshots.limitBeforeCall(in.generation, target, freeBytes());
+        }
         ByteReader total = combined;
         if (total == null) {
             invoke(target, name, call);

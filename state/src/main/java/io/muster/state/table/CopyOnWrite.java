@@ -65,6 +65,14 @@ public final class CopyOnWrite {
         }
     }
 
+    /** Comes between {@link #beforeChange} and a call on a large object, which may copy all that the snapshot shares. */
+    public void limitBeforeCall(long namespace, Item item, long freeBytes) {
+        limitByRoom(freeBytes);
+        if (open != null) {
+            open.beforeChange(namespace, item); // So that the item is asked again once the call has run.
+        }
+    }
+
     /** Follows a call that has changed a large object. */
     public void limitByRoom(long freeBytes) {
         if (open != null) {
