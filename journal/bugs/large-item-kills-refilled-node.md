@@ -11,3 +11,7 @@
 **Cost.** The group lacks that replica until the item is taken or the heap is enlarged.
 
 **Test.** `LargeItemRefillTest`.
+
+**Elsewhere.** Allreduce totals, recorded results and staged writes are also one chunk each, so the same check covers them. We refilled an emptied node of 256 MiB
+with totals or results of 14 to 60 MB in eight arrangements, once each. It caught up in six and stayed behind in two, and never exited. We did not try staged writes.
+Each download is checked by itself, so the copies of several at once are not added up, and nor are those that a node makes while it writes such a chunk.
