@@ -2,6 +2,7 @@ package io.muster.integration;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.muster.cli.local.LocalCluster;
 import io.muster.cli.local.NodeProcess;
@@ -48,7 +49,18 @@ class FullHeapsIT extends LocalClusterFixture {
             muster.call("map", "counts", "merge", "loss", Double.NaN);
             muster.call("value", "{job}model", "set", "x".repeat(2 << 20));
 
-            burst(MEBIBYTES, i -> named.callAsync("map", "model", "put-if-absent", "k" + i, 0));
+            List<Integer> refused = burst(MEBIBYTES, i -> named.callAsync("map", "model", "put-if-absent", "k" + i, 0));
+            // No checkpoint may pass a refused call that a later one has overtaken, so those are repeated with room.
+            refused.forEach(i -> muster.call("map", "model", "remove", "k" + i));
+            refused.forEach(i -> named.call("map", "model", "put-if-absent", "k" + i, 0));
+            named.checkpoint(new byte[1]);
+            refused.forEach(i -> muster.call("map", "model", "set", "k" + i, vector(i)));
+
+            assertThatThrownBy(() -> IntStream.range(0, MEBIBYTES)
+                            .forEach(i -> named.call("map", "model", "put-if-absent", "k" + i, 0)))
+                    .isInstanceOfSatisfying(
+                            MusterException.class,
+                            refusal -> assertThat(refusal.status()).isEqualTo(Status.NO_ROOM));
             named.checkpoint(new byte[1]);
             burst(
                     MEBIBYTES,
@@ -85,8 +97,8 @@ class FullHeapsIT extends LocalClusterFixture {
         }
     }
 
-    /** Each call is made or refused for want of room. */
-    private static void burst(int calls, IntFunction<CompletableFuture<?>> call) {
+    /** Each call is made or refused for want of room. Returns the numbers of the latter. */
+    private static List<Integer> burst(int calls, IntFunction<CompletableFuture<?>> call) {
         List<CompletableFuture<Throwable>> failures = IntStream.range(0, calls)
                 .mapToObj(i -> call.apply(i).handle((_, failure) -> failure))
                 .toList();
@@ -99,6 +111,10 @@ class FullHeapsIT extends LocalClusterFixture {
                                 refusal -> assertThat(refusal.status()).isIn(Status.FULL, Status.NO_ROOM));
             }
         }
+        return IntStream.range(0, calls)
+                .filter(i -> failures.get(i).join() != null)
+                .boxed()
+                .toList();
     }
 
     /** Returns how each connection's replies end. */
