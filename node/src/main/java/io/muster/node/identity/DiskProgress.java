@@ -64,6 +64,7 @@ public final class DiskProgress {
      * Takes what some node last told a client. The result, which is for one thread, says whether the folders that are now
      * accepted fall short of that. One such folder is only a node to refill, so it takes two, unless the cluster has no more.
      * It is CONFLICT once they count in their groups, and NOT_SENT until then, since other nodes may be refusing them.
+     * LATER is OK, except that the client must keep what it was told, as this node's own folder may be the first of two.
      */
     public Supplier<Status> compareWith(ByteReader seen) {
         List<Reached> open = new ArrayList<>();
@@ -88,7 +89,11 @@ public final class DiskProgress {
             }
         }
         int tooMany = old == 0 ? 1 : Math.min(2, clusterSize.getAsInt());
-        return counting >= tooMany ? Status.CONFLICT : old >= tooMany ? Status.NOT_SENT : Status.OK;
+        if (old >= tooMany) {
+            return counting >= tooMany ? Status.CONFLICT : Status.NOT_SENT;
+        }
+        Folder own = folders.get(self);
+        return open.isEmpty() || (own != null && own.counts) ? Status.OK : Status.LATER;
     }
 
     /** An earlier epoch than the client has seen is only this node's old news, unless it has answered since. */

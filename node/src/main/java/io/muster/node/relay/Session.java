@@ -309,7 +309,7 @@ public final class Session {
             return buffer();
         }
         Status verdict = againstSeen.get();
-        if (verdict != Status.OK) {
+        if (verdict != Status.OK && verdict != Status.LATER) {
             String why = verdict == Status.CONFLICT ? WENT_BACK : "it knows only older disks than this client has seen";
             sendFrame(Frames.GOODBYE, out -> out.raw(verdict.result(why)));
             closed = true; // The relay forgets it once the connection has ended, as it is in the middle of its replies.
@@ -317,7 +317,7 @@ public final class Session {
         }
         ByteWriter out = buffer();
         byte[] progress = relay.home.diskProgress();
-        if (progress != progressTold) {
+        if (progress != progressTold && verdict == Status.OK) {
             progressTold = progress;
             int begun = Frames.begin(out, Frames.SEEN);
             out.raw(progress).endSection(begun);

@@ -3,6 +3,7 @@ package io.muster.simulation.scenario;
 import static io.muster.simulation.kernel.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.muster.client.Muster;
 import io.muster.protocol.Status;
 import io.muster.simulation.cluster.Machine;
 import io.muster.simulation.cluster.Setup;
@@ -64,6 +65,32 @@ class DiskSnapshotStoriesTest extends Story {
         within(30 * SECOND, read::isDone);
 
         assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
+    }
+
+    @Test
+    void soIsOneWhoseChainWasTurnedBackByTheFirstNodeToBoot() {
+        add(1);
+        List<Machine> all = cluster.members();
+        List<MemoryDisk.Copy> snapshots =
+                all.stream().map(machine -> machine.drive().disk().copy()).toList();
+        Muster witness = cluster.connectAs("witness", null).muster();
+        for (int i = 0; i < 3; i++) {
+            within(30 * SECOND, witness.callAsync("counter", "claims", "add", 1)::isDone);
+        }
+        all.forEach(Machine::cutPower);
+        all.forEach(machine -> machine.drive().disk().restoreSnapshot(snapshots.get(machine.id())));
+        cluster.forgetReplicas();
+        a.start();
+        CompletableFuture<Long> claimed = witness.chainAsync(next -> {
+            var _ = next.counter("claims").getAsync();
+            return next.counter("claims").addAndGetAsync(1);
+        });
+        world.runFor(6 * SECOND);
+        b.start();
+        c.start();
+        within(30 * SECOND, claimed::isDone);
+
+        assertThat(claimed.exceptionNow()).hasMessageContaining("gone back in time");
     }
 
     @Test
