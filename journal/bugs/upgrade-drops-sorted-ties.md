@@ -10,4 +10,7 @@ A deploy that adds a comparator would do the same.
 **Fix.** If sorting would leave fewer items, the field stays as it was stored, which is how 0.3.0 treated it. Failing the object's calls was weighed,
 but a working program would then stop at the upgrade. **Cost:** none.
 
-**Test.** `TypeKitTest.storedItemsThatTieInAFieldsOrderAreAllKept`.
+The first version of this fix forgot the field's order altogether, so a method that assigned the field afresh failed. The independent test of the
+nodes' fixes found that.
+
+**Tests.** `TypeKitTest.storedItemsThatTieInAFieldsOrderAreAllKept` and `aFieldWithTiesCanBeGivenItsInitialOrderAfresh`.

@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +100,7 @@ final class StoredFields {
         final Object object;
 
         private final Map<Field, Order> initialOrders = new LinkedHashMap<>();
+        private final Set<Field> tied = new HashSet<>();
 
         private Instance(Object object, Map<String, @Nullable Object> values) throws IllegalAccessException {
             this.object = object;
@@ -114,9 +114,9 @@ final class StoredFields {
                 }
             }
             // Last, since a comparator may read other fields.
-            for (Field field : List.copyOf(initialOrders.keySet())) {
-                if (values.containsKey(field.getName())) {
-                    sort(field, Objects.requireNonNull(initialOrders.get(field)));
+            for (Map.Entry<Field, Order> initial : initialOrders.entrySet()) {
+                if (values.containsKey(initial.getKey().getName())) {
+                    sort(initial.getKey(), initial.getValue());
                 }
             }
         }
@@ -131,7 +131,7 @@ final class StoredFields {
             if (sizeOf(sorted) == sizeOf(value)) {
                 field.set(object, sorted);
             } else {
-                initialOrders.remove(field);
+                tied.add(field);
             }
         }
 
@@ -184,7 +184,7 @@ final class StoredFields {
             }
             boolean unsortedOfItsKind =
                     value instanceof Map || (value instanceof Set && initial.kind() == Order.Kind.SET);
-            if (order == null ? !unsortedOfItsKind : initial.comparator() != null) {
+            if (!tied.contains(field) && (order == null ? !unsortedOfItsKind : initial.comparator() != null)) {
                 throw new IllegalArgumentException("it must keep the order of its initial value");
             }
             return value;

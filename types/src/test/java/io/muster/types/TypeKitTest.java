@@ -330,6 +330,21 @@ class TypeKitTest {
     }
 
     @Test
+    void aFieldWithTiesCanBeGivenItsInitialOrderAfresh() throws IOException {
+        ByteWriter old = new ByteWriter().bool(true).text("seen");
+        Values.write(old, Map.of("a", 1, "A", 2));
+        TypeJar jar = new TypeJar(Jars.probe(scratch, """
+            Map<String, Long> seen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            public long poke(long n) { seen = new TreeMap<>(String.CASE_INSENSITIVE_ORDER); return seen.size(); }
+            """));
+        ByteWriter arguments = new ByteWriter();
+        Values.write(arguments, 0);
+        assertThat(jar.run("probe", old.bool(false).toArray(), "poke", new ByteReader(arguments.toArray()))
+                        .result())
+                .isEqualTo(Values.result(0));
+    }
+
+    @Test
     void aTypeThatKeepsItsStateInAJdkSuperclassIsRefused() throws IOException {
         byte[] jar = Jars.of(scratch, """
             @SharedType("probe") interface Face { boolean claim(String job); }
