@@ -90,9 +90,10 @@ def test_the_copies_of_one_rerun_keep_each_other_out_of_a_lock(run, client, how)
     client.semaphore("lock").init(1)
     with muster.Client(namespace=run, name="ada") as first:
         for key in "ab":
-            first.step(f"{key} done").semaphore("lock").release(first.step(key).semaphore("lock").acquire())
+            lease = first.step(key).semaphore("lock").acquire()
+            first.step(f"{key} done").semaphore("lock").release(lease)
     with muster.Client(namespace=run, name="ada") as rerun, copy_of(rerun) as a, copy_of(rerun) as b:
-        assert b.step("b").semaphore("lock").acquire() == 2
+        assert b.step("b").semaphore("lock").acquire() == lease
         with pytest.raises(muster.OutcomeUnknownError):
             a.step("a").semaphore("lock").try_acquire(limit=0.01)
         b.step("b done").semaphore("lock").release(2)

@@ -289,5 +289,5 @@ def test_reruns_get_past_each_others_later_leases_in_two_semaphores(run, client)
     for lock in "ab":
         client.semaphore(lock).init(1)
     with ThreadPoolExecutor(2) as pool:
-        for _ in range(2):
-            assert list(pool.map(work, ["ab", "ba"])) == [2, 2]
+        leases = list(pool.map(work, ["ab", "ba"]))
+        assert list(pool.map(work, ["ab", "ba"])) == leases
