@@ -88,13 +88,14 @@ def test_the_copies_of_one_rerun_keep_each_other_out_of_a_lock(run, client, how)
         return copy
 
     client.semaphore("lock").init(1)
+    leases = {}
     with muster.Client(namespace=run, name="ada") as first:
         for key in "ab":
-            lease = first.step(key).semaphore("lock").acquire()
-            first.step(f"{key} done").semaphore("lock").release(lease)
+            leases[key] = first.step(key).semaphore("lock").acquire()
+            first.step(f"{key} done").semaphore("lock").release(leases[key])
     with muster.Client(namespace=run, name="ada") as rerun, copy_of(rerun) as a, copy_of(rerun) as b:
-        assert b.step("b").semaphore("lock").acquire() == lease
+        assert b.step("b").semaphore("lock").acquire() == leases["b"]
         with pytest.raises(muster.OutcomeUnknownError):
             a.step("a").semaphore("lock").try_acquire(limit=0.01)
-        b.step("b done").semaphore("lock").release(2)
-        assert a.step("a").semaphore("lock").acquire() == 1
+        b.step("b done").semaphore("lock").release(leases["b"])
+        assert a.step("a").semaphore("lock").acquire() == leases["a"]
