@@ -11,6 +11,6 @@ less than the object holds. The history allows only those, in that object, and f
 `FULL` or got no answer.
 
 **What it showed.** That commit had also taken the refusals out of real clusters' records, where nothing reports a shortage. So the fault suite's `full-disk`, which is not in
-the short form, failed on rounds that had rightly been aborted. There, an answer of `FULL` now shows the refusal, and that this allreduce may have forgotten all but two totals.
+the short form, failed on rounds that had rightly been aborted. There, an answer of `FULL` now shows the refusal, and that this allreduce may have forgotten the rounds that had begun by then, but never its last two totals.
 
 **Tests.** `HistoryTest.anAllreduceForgetsNoMoreThanAReplicaSawItForget` and `aContributionOfUnknownOutcomeHasFailedItsRoundOnlyIfAReplicaRefusedIt`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +64,24 @@ public final class History {
                 Span span = new Span(exchange.sent(), exchange.answered() + 1);
                 Stream.of(
                                 new Shortage.Refusal(request.number(1), request.number(2)),
-                                new Shortage.Forgetting(Long.MAX_VALUE))
+                                new Shortage.Forgetting(highestRoundBy(exchange, record) + 1))
                         .map(shortage -> new SeenShortage(request.name(), exchange.toString(), shortage))
                         .forEach(seen -> history.namespace(0).shortages.put(seen, span));
             }
         }
         return history;
+    }
+
+    /** A refusal shows no shortage for the rounds that began after its answer. */
+    private static long highestRoundBy(Exchange refused, List<Exchange> record) {
+        return record.stream()
+                .filter(other -> other.sent() <= refused.answered())
+                .map(Exchange::request)
+                .filter(request -> request.isContribution()
+                        && request.name().equals(refused.request().name()))
+                .mapToLong(request -> request.number(2))
+                .max()
+                .orElseThrow();
     }
 
     /** The identity is a named client's name and number or step, or null for a call that nobody can make again. */
@@ -178,17 +191,44 @@ public final class History {
         try {
             Linearizability.check(model, calls);
         } catch (Violation violation) {
-            for (Exchange first : firstWaits) {
-                try {
-                    Linearizability.check(
-                            model,
-                            Stream.concat(calls.stream(), Stream.of(first)).toList());
-                    return;
-                } catch (Violation other) {
-                    violation.addSuppressed(other);
-                }
+            if (firstWaits.stream().noneMatch(first -> isExplainedBy(first, model, calls))) {
+                throw violation;
             }
-            throw violation;
+        }
+    }
+
+    /** The first wait must end before the second begins. One search without that order spares many that would fail. */
+    private static boolean isExplainedBy(Exchange first, Model model, List<Exchange> calls) {
+        return isLinearizable(
+                        model, Stream.concat(calls.stream(), Stream.of(first)).toList())
+                && calls.stream()
+                        .flatMapToLong(call -> LongStream.of(first.sent(), call.sent(), call.answered()))
+                        .filter(instant -> first.sent() <= instant && instant < first.answered())
+                        .distinct()
+                        .sorted()
+                        .anyMatch(instant -> isLinearizable(model, withdrawnJustAfter(instant, first, calls)));
+    }
+
+    /** Times are doubled, so that there is an instant between any two. */
+    private static List<Exchange> withdrawnJustAfter(long instant, Exchange first, List<Exchange> calls) {
+        long between = 2 * instant + 1;
+        return Stream.concat(
+                        Stream.of(first.during(2 * first.sent(), between)),
+                        calls.stream()
+                                .map(call -> call.during(
+                                        call.sent() == first.sent() && call.answered() > instant
+                                                ? between
+                                                : 2 * call.sent(),
+                                        call.answered() == Exchange.NEVER ? Exchange.NEVER : 2 * call.answered())))
+                .toList();
+    }
+
+    private static boolean isLinearizable(Model model, List<Exchange> calls) {
+        try {
+            Linearizability.check(model, calls);
+            return true;
+        } catch (Violation _) {
+            return false;
         }
     }
 

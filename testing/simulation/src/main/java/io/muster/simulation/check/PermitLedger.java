@@ -125,7 +125,7 @@ public final class PermitLedger {
     }
 
     private void checkNumber(Entry grant, List<String> found) {
-        long asked = calls(grant.claim, Kind.ACQUIRE).findFirst().orElseThrow().sent;
+        long asked = firstAsked(grant.claim);
         grants().forEach(other -> {
             if (other.claim.equals(grant.claim) != other.result.equals(grant.result)) {
                 found.add("leases and requests are not one to one: " + other + "; " + grant);
@@ -146,7 +146,7 @@ public final class PermitLedger {
                 .forEach((run, claims) -> byWorker.merge(
                         workerOf(run), claims.stream().mapToLong(Claim::permits).sum(), Math::max));
         // But a new request must fit beside every lease of every run.
-        long asked = calls(grant.claim, Kind.ACQUIRE).findFirst().orElseThrow().sent;
+        long asked = firstAsked(grant.claim);
         long heldBefore = holders.stream()
                 .filter(holder -> holder.answered < asked)
                 .map(holder -> holder.claim)
@@ -176,8 +176,23 @@ public final class PermitLedger {
                         && !wait.client.equals(holder.client)
                         && wait.sent > holder.answered
                         && wait.sent < borrower.answered
-                        && (wait.isUnknown() || wait.answered > from)
-                        && workerOf(wait.client).equals(workerOf(holder.client)));
+                        && workerOf(wait.client).equals(workerOf(holder.client))
+                        && firstAsked(wait.claim) <= firstAsked(holder.claim)
+                        && mayStillWait(wait, from));
+    }
+
+    /** A wait that was given up goes on, until a repeat is granted. */
+    private boolean mayStillWait(Entry wait, long instant) {
+        return wait.isUnknown()
+                ? grants().noneMatch(repeat -> repeat.claim.equals(wait.claim)
+                        && repeat.client.equals(wait.client)
+                        && repeat.sent > wait.sent
+                        && repeat.answered < instant)
+                : wait.answered > instant;
+    }
+
+    private long firstAsked(Claim claim) {
+        return calls(claim, Kind.ACQUIRE).findFirst().orElseThrow().sent;
     }
 
     private static String workerOf(String run) {

@@ -8,8 +8,10 @@ import io.muster.simulation.kernel.Violation;
 import io.muster.simulation.model.ModelRequest;
 import io.muster.simulation.model.ModelResult;
 import io.muster.simulation.model.Vector;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,16 @@ class HistoryTest {
         assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
         history.outlastedFirstLimit(RUN, wait);
         isBrokenBy(() -> call(AWAIT, 2), "not linearizable");
+    }
+
+    @Test
+    void aResumedArrivalIsNotWithdrawnAfterItsRelease() {
+        Exchange wait = send(AWAIT.withWaitLimit(100));
+        call(AWAIT, 0);
+        fail(send(ModelRequest.of("barrier", "step", "await", 1)), Status.FAILED);
+        history.outlastedFirstLimit(RUN, wait);
+        answer(wait, 0);
+        assertThatThrownBy(history::check).hasMessageContaining("not linearizable");
     }
 
     @Test
@@ -164,6 +176,21 @@ class HistoryTest {
         Exchange refused = unknown.answeredAt(2, ModelResult.error(Status.FULL));
         assertThatCode(History.of(List.of(refused, aborted))::check).doesNotThrowAnyException();
         assertThatThrownBy(History.of(List.of(unknown, aborted))::check).hasMessageContaining("not linearizable");
+    }
+
+    @Test
+    void inARealClustersRecordAnAnswerOfFullExcusesForgettingNoLaterRound() {
+        List<Exchange> record = new ArrayList<>();
+        BiConsumer<ModelRequest, ModelResult> add = (request, result) -> record.add(
+                new Exchange("ada", false, null, request, 3L * record.size(), 3L * record.size() + 1, result));
+        for (int round = 0; round < 5; round++) {
+            add.accept(contribution(0, round, 1), ModelResult.ok(null));
+            add.accept(contribution(1, round, 2), round == 1 ? ModelResult.error(Status.FULL) : ModelResult.ok(null));
+        }
+        add.accept(total(0), ModelResult.error(Status.FAILED));
+        assertThatCode(History.of(record)::check).doesNotThrowAnyException();
+        add.accept(total(2), ModelResult.error(Status.FAILED));
+        assertThatThrownBy(History.of(record)::check).hasMessageContaining("not linearizable");
     }
 
     @Test

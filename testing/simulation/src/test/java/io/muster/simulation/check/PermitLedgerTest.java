@@ -74,6 +74,37 @@ class PermitLedgerTest {
     }
 
     @Test
+    void aRerunLendsNothingOnceItsRepeatHasEndedItsWait() {
+        Claim adas = new Claim("ada/0", 1, true, true);
+        Claim bobs = new Claim("bob/0", 1, true, true);
+        ledger.sent("named ada run 1", adas, ACQUIRE).answered(ok(1));
+        ledger.sent("named ada run 1", adas, RELEASE).answered(ok(true));
+        ledger.sent("named bob run 1", bobs, ACQUIRE).answered(ok(2));
+        ledger.sent("named bob run 1", bobs, RELEASE).answered(ok(true));
+        ledger.sent("named bob run 1", new Claim("bob/1", 1, true, true), ACQUIRE)
+                .answered(ok(3));
+        ledger.sent("named bob run 2", bobs, ACQUIRE).answered(NO_ANSWER);
+        ledger.sent("named bob run 2", bobs, ACQUIRE).answered(ok(2));
+        ledger.sent("named bob run 2", bobs, RELEASE).answered(ok(true));
+        assertThat(ledger.violations(1)).isEmpty();
+        ledger.sent("named ada run 2", adas, ACQUIRE).answered(ok(1));
+        assertFound(1, "held at once");
+    }
+
+    @Test
+    void aRerunLendsNoLeaseFromBeforeTheOneThatItWaitsFor() {
+        Claim adas = new Claim("ada/0", 1, true, true);
+        ledger.sent("named ada run 1", adas, ACQUIRE).answered(ok(1));
+        ledger.sent("named ada run 1", adas, RELEASE).answered(ok(true));
+        ledger.sent("named bob run 1", new Claim("bob/0", 1, true, true), ACQUIRE)
+                .answered(ok(2));
+        ledger.sent("named bob run 2", new Claim("bob/1", 1, true, true), ACQUIRE);
+        assertThat(ledger.violations(1)).isEmpty();
+        ledger.sent("named ada run 2", adas, ACQUIRE).answered(ok(1));
+        assertFound(1, "held at once");
+    }
+
+    @Test
     void leaseNumbersRise() {
         call(ADA, ACQUIRE, ok(2));
         call(ADA, RELEASE, ok(true));
