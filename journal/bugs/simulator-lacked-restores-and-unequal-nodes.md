@@ -13,7 +13,7 @@ at a restart or a refill.
 | Small groups | One disk of two is harmed, and every promise must hold. Some seeds harm a sole voter, which may then refuse calls for good. Preparing a sole founder again is not drawn, since that is how a new cluster is made. |
 
 At first, each batch of a restore went whole to every part of a group that had split, as the command's do. With 32 parts and pieces of 1 KiB, that had not
-ended in the time allowed, so a part now gets only what the map says that it owns.
+ended in the time allowed, so where there are over four parts, each now gets only what the map says that it owns.
 
 **What it showed.** [A slow batch was never answered](slow-restore-batch-never-answered.md), [a founder of two never came back](late-founder-of-two-never-joins.md), and
 [a stray copy turned clients against a sole node](stray-copy-turns-client-against-sole-node.md).

@@ -19,6 +19,7 @@ import java.util.function.IntFunction;
 /** Restores a backup into a new cluster by the calls that {@code muster restore} makes, and then reads every object. */
 public final class Restoration implements Workload {
     private static final long ATTEMPT = 1;
+    private static final int FEW_PARTS = 4;
 
     private final Cluster cluster;
     private final SimulatedBackup backup;
@@ -69,7 +70,7 @@ public final class Restoration implements Workload {
     private void load(Lane lane, int sent) {
         if (sent < lane.batches.size()) {
             IntFunction<List<Object>> arguments =
-                    slot -> List.of(ATTEMPT, sent + 1, bytesFor(slot, lane.batches.get(sent)), true);
+                    slot -> List.of(ATTEMPT, sent + 1, bytesFor(slot, lane, lane.batches.get(sent)), true);
             cluster.world()
                     .after(
                             dice.nextLong(8 * SECOND / lane.batches.size()),
@@ -88,12 +89,15 @@ public final class Restoration implements Workload {
         }
     }
 
-    /** The command sends every part all of it, which on a tiny queue would take minutes. */
-    private byte[] bytesFor(int slot, List<Piece> batch) {
+    /** The command sends every part all of it, which for many parts on a tiny queue would take minutes. */
+    private byte[] bytesFor(int slot, Lane lane, List<Piece> batch) {
+        long parts = cluster.newestMap().groups().stream()
+                .filter(part -> lane.start <= part.id() && part.id() < lane.end)
+                .count();
         GroupPlacement group = cluster.newestMap().groupOwning(slot);
         ByteWriter out = new ByteWriter();
         batch.stream()
-                .filter(piece -> piece.start < group.end() && piece.end > group.id())
+                .filter(piece -> parts <= FEW_PARTS || (piece.start < group.end() && piece.end > group.id()))
                 .forEach(piece -> out.raw(piece.bytes.toArray()));
         return out.toArray();
     }
