@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 
 /** Says why a group has no primary, and what the operator can do about it. */
 record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
+    private static final String OLD_FOLDER = "put back from a copy or a snapshot, or left behind in a move";
     private static final String SALVAGE =
             "stop the nodes, run `muster salvage` on their folders and restore its file into a new cluster";
 
@@ -66,7 +67,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                     voters.stream().filter(voter -> !lost.contains(voter)).toList();
             advice = addresses(lost) + " has lost its data, and no other node can tell whether "
                     + addresses(disksToTrust)
-                    + " runs on its latest folder. If that is no copy, and was not left behind in a move, run `muster trust-disk "
+                    + " runs on its latest folder. If that was not " + OLD_FOLDER + ", run `muster trust-disk "
                     + addresses(disksToTrust) + "`, which loses nothing.";
         } else if (!unproven.isEmpty()
                 && (!absentAmong(witnesses).isEmpty()
@@ -77,8 +78,9 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
             disksToTrust = unproven;
             advice = addresses(unproven)
                     + " has the only replica, and after a reboot or a move cannot tell its disk from an old copy."
-                    + " If it was not put back from a copy or a snapshot, run `muster trust-disk "
-                    + addresses(unproven) + "`. If it was, start the nodes that have joined since.";
+                    + " If it was not " + OLD_FOLDER + ", run `muster trust-disk "
+                    + addresses(unproven)
+                    + "`. If it was, start its current folder, or the nodes that have joined since.";
         } else if (unproven.size() == voters.size() && copied.size() >= tooMany) {
             disksToTrust = copied;
             advice =
@@ -117,7 +119,7 @@ record Diagnosis(ClusterMap map, Map<Integer, List<ReplicaReport>> answers) {
                 + (absent.isEmpty()
                         ? addresses(lost) + ", which has lost its data. If"
                         : addresses(absent) + ". Start that node if you can. Otherwise, if")
-                + " no folder was put back from a copy, run " + commands
+                + " no folder was " + OLD_FOLDER + ", run " + commands
                 + ", which loses nothing. If one was, or that does not help, "
                 + SALVAGE + ".";
     }

@@ -67,6 +67,20 @@ class ClusterHealthTest {
     }
 
     @Test
+    void adviceToTrustADiskRulesOutFoldersThatWereLeftBehind() {
+        ClusterHealth twoOfThree =
+                ClusterHealth.of(map, Map.of(0, recovering(List.of(2), false), 1, recovering(List.of(2), false)));
+        ClusterMap single = Layouts.founded(1, 0);
+        List<ReplicaReport> unproven = single.groups().stream()
+                .map(group -> report(group, -1, List.of(), false))
+                .toList();
+
+        assertThat(List.of(twoOfThree, ClusterHealth.of(single, Map.of(0, unproven))))
+                .allSatisfy(health -> assertThat(health.stuckGroups().getFirst().advice())
+                        .containsSubsequence("left behind in a move", "muster trust-disk"));
+    }
+
+    @Test
     void aWitnessThatHasBeenRefilledOnlyInOtherGroupsIsExcused() {
         List<ReplicaReport> partlyRefilled = new ArrayList<>(recovering(List.of(), true));
         partlyRefilled.set(0, serving().getFirst());
