@@ -24,8 +24,8 @@ the folder's trust as a partner's does, since the primary that let the other run
 | Ignore learners' refusals | A later self may have promoted the learner. And the watermark would still spread. |
 | Record the stray, and remember that it may be forgotten | That would not last through the bystander's restart. |
 
-**What is left.** A node that shares a group with the stray, or that the stray still takes for a partner, records it as before. So does any
-node, if the stray is blank or has started over: see seed 113004816 in [the simulator's journal](../simulator.md).
+**What is left.** A node that shares a group with the stray, or that the stray still takes for a partner, records it as before. Strays that are
+blank or have started over were [dealt with later](wrong-folder-condemns-current-one.md).
 
 **Cost.** A bystander asks such a process twice a second until it serves. The first message for the replicas from an unrecorded process is
 dropped, and sent again. One more small record is written for each run of a peer.

@@ -24,7 +24,7 @@ it says why, and the client fails every call.
 | Refuse if one node falls short | A single old disk that was properly refilled would then end sound clients. |
 | Let the node adopt the client's watermarks, and refuse its peers | It would protect new clients too, but any worker could stop the cluster with a made-up watermark. |
 | End the client as soon as two fall short | Built first, and about one seed in 300 failed. Two emptied nodes accept each other, and relay calls to a sound majority that refuses them both. |
-| Go by whatever process the node last accepted | Seeds 90002681 and 91004510: a node that had missed two peers' restarts took its own old news for old disks. A peer counts only if it was heard in the last 3 s, and an earlier epoch ends the client only once it has answered a later question. |
+| Go by whatever process the node last accepted | Seeds 90002681 and 91004510: a node that had missed two peers' restarts took its own old news for old disks. A peer counts only if it was heard in the last 3 s, or [beside one that was](gone-back-unnoticed-with-one-down.md), and an earlier epoch ends the client only once it has answered a later question. |
 | Judge when the client connects | The old folders may not have started yet, or may be strays beside a sound cluster. A result shows that they serve. |
 | Compare terms and indexes | A group that has gone back uses them again. |
 | Ask again for the last confirmed call, as a withdrawal | Exact for one group, and needs no new frame. But it adds a logged call to every failover, and misses readers. |

@@ -36,6 +36,7 @@ public final class DiskProgress {
     private static final class Folder {
         final DiskHistory history;
         volatile boolean counts;
+        volatile boolean hasServed;
         volatile long heardAt;
         volatile long aliveAt;
 
@@ -78,6 +79,7 @@ public final class DiskProgress {
     private Status judge(List<Reached> open) {
         int old = 0;
         int counting = 0;
+        int silent = 0;
         for (int i = open.size() - 1; i >= 0; i--) {
             Reached seen = open.get(i);
             Folder folder = folders.get(seen.node);
@@ -86,14 +88,22 @@ public final class DiskProgress {
             } else if (folder != null && (seen.node == self || clock.now() - folder.heardAt < SILENT_MILLIS)) {
                 old++;
                 counting += runsAfter(seen, folder) && folder.counts ? 1 : 0;
+            } else if (folder != null && folder.hasServed) {
+                silent++;
+                counting += runsAfter(seen, folder) ? 1 : 0;
             }
         }
-        int tooMany = old == 0 ? 1 : Math.min(2, clusterSize.getAsInt());
-        if (old >= tooMany) {
-            return counting >= tooMany ? Status.CONFLICT : Status.NOT_SENT;
+        // Silent folders alone may be this node's old news. Beside one that runs, they may have helped it to a
+        // majority.
+        if (old > 0 && old + silent >= tooMany()) {
+            return counting >= tooMany() ? Status.CONFLICT : Status.NOT_SENT;
         }
         Folder own = folders.get(self);
         return open.isEmpty() || (own != null && own.counts) ? Status.OK : Status.LATER;
+    }
+
+    private int tooMany() {
+        return Math.min(2, clusterSize.getAsInt());
     }
 
     /** An earlier epoch than the client has seen is only this node's old news, unless it has answered since. */
@@ -118,10 +128,13 @@ public final class DiskProgress {
         }
     }
 
-    void onHeard(int node) {
+    void onHeard(int node, boolean hasServed) {
         Folder folder = folders.get(node);
         if (folder != null) {
             folder.heardAt = clock.now();
+            if (hasServed && !folder.hasServed) {
+                folder.hasServed = true;
+            }
         }
     }
 

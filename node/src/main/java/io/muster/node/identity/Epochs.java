@@ -127,6 +127,7 @@ public final class Epochs implements Peers.Header {
         if (peer.history != null && peer.nonce() == origin.senderNonce) {
             peer.writes = Math.max(peer.writes, writes);
             tellClientsOf(peer, peer.history, writes);
+            progress.onHeard(node, senderHasServed);
             if (senderHasServed) {
                 verifier.onServed(peer);
             }
@@ -147,7 +148,6 @@ public final class Epochs implements Peers.Header {
             peer.writesTold = writes;
             progress.onDurable(peer.id, history.current(), writes);
         }
-        progress.onHeard(peer.id);
     }
 
     /** Whether this node's replicas may hear the sender. If not, it sets about that. */
@@ -190,7 +190,8 @@ public final class Epochs implements Peers.Header {
             case Query query -> answer(peer, origin, query);
             case Claim claim
             when claim.query().asker() == nonce -> {
-                verifier.judge(peer, origin.address, claim, own.history());
+                boolean isOld = !hasServed && verdicts.isRefusedByPartnerOtherThan(peer);
+                verifier.judge(peer, origin.address, claim, own.history(), isOld);
                 if (peer.writesTold > 0) {
                     progress.onStanding(peer.id, peer.isEstablished(), peer.aliveAt);
                 }
@@ -351,6 +352,7 @@ public final class Epochs implements Peers.Header {
                 "A majority has agreed to refill this node, so it starts over. Its replicas will count once they have caught up");
         replicas.loseTrust();
         heldTickets.discardAll();
+        verifier.forgetRunsThatNeverServed();
         // Cluster time is far above any count of starts, so peers that know of still later epochs are satisfied too.
         own.startOverAbove(Math.max(rejoin.highestEpoch(), clock.clusterTime()));
         progress.onAccepted(self, own.history());

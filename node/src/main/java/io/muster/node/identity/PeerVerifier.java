@@ -66,7 +66,11 @@ final class PeerVerifier {
         watermarks = new PeerWatermarks(store, contents);
     }
 
-    void judge(KnownPeer peer, String address, Claim claim, DiskHistory own) {
+    /**
+     * Two old copies record each other, and then the one would keep out the other's true folder. So a folder that is known
+     * to be old holds a peer only to a run that has served, which is no less than an empty one would do.
+     */
+    void judge(KnownPeer peer, String address, Claim claim, DiskHistory own, boolean isOwnFolderOld) {
         DiskHistory history = claim.history();
         long askedAt = claim.query().askedAt();
         if (peer.nonce() == history.current().nonce()) {
@@ -80,7 +84,7 @@ final class PeerVerifier {
         if (upgrades.refuses(claim, address, known, own)) {
             return;
         }
-        boolean isCurrent = isCurrent(peer, claim, known);
+        boolean isCurrent = isCurrent(peer, claim, isOwnFolderOld ? watermarks.ofRunThatServed(peer.id) : known);
         if (!isCurrent) {
             contacts.send(
                     peer,
@@ -106,6 +110,16 @@ final class PeerVerifier {
         }
     }
 
+    /** For a folder that starts over, and would otherwise pass on to its groups the strays that it met while it was one. */
+    void forgetRunsThatNeverServed() {
+        for (KnownPeer peer : contacts.all()) {
+            if (!peer.hasServed) {
+                dismiss(peer);
+            }
+        }
+        watermarks.keepOnlyRunsThatServed();
+    }
+
     /** The accepted process says that it has served. */
     void onServed(KnownPeer peer) {
         if (!peer.hasServed && peer.history != null) {
@@ -129,11 +143,17 @@ final class PeerVerifier {
         if (claim.isServing()) {
             onServed(peer);
         } else if (!peer.isRecorded
-                && (claim.holdsNothing()
+                && (hasNothingToServe(peer, claim)
                         || tickets.holdsOneOf(peer)
                         || replicas.partners().contains(peer.id))) {
             record(peer);
         }
+    }
+
+    /** An empty folder of a node that should hold replicas may be a stray, like any other that has yet to serve. */
+    private boolean hasNothingToServe(KnownPeer peer, Claim claim) {
+        return claim.holdsNothing()
+                && map.get().groups().stream().noneMatch(group -> group.nodes().contains(peer.id));
     }
 
     /** Whether this process is the accepted one, or has been challenging that for long enough without its answering. */

@@ -50,6 +50,23 @@ final class PeerWatermarks {
         return byNode.getOrDefault(node, List.of());
     }
 
+    /** How far the node got in the last run that is known to have served, if any is. */
+    List<Watermark> ofRunThatServed(int node) {
+        Epoch served = lastToServe.get(node);
+        if (served == null) {
+            return List.of();
+        }
+        return List.of(of(node).stream()
+                .filter(known -> known.epoch().equals(served))
+                .findAny()
+                .orElse(new Watermark(served, 0)));
+    }
+
+    void keepOnlyRunsThatServed() {
+        byNode.replaceAll((node, _) -> ofRunThatServed(node));
+        save();
+    }
+
     long seenAt(int node) {
         return seenAt.getOrDefault(node, 0L);
     }

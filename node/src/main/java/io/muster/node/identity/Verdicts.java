@@ -134,6 +134,12 @@ final class Verdicts {
                 && (!replicas.isDiskProven() || refusers.stream().anyMatch(this::isPartnerByMap));
     }
 
+    /** Only a process that this folder has itself accepted counts, since strays refuse true folders too. */
+    boolean isRefusedByPartnerOtherThan(KnownPeer other) {
+        return refusers.stream()
+                .anyMatch(peer -> peer.id != other.id && peer.refusalBy == peer.nonce() && isPartnerByMap(peer));
+    }
+
     /** The folder may have lost, or never had, its replica of the only group that they share. */
     private boolean isPartnerByMap(KnownPeer peer) {
         return map.get().groups().stream().anyMatch(group -> group.nodes().containsAll(List.of(self, peer.id)));

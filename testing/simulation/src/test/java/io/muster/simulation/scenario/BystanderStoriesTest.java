@@ -74,6 +74,33 @@ class BystanderStoriesTest extends Story {
         assertReturns(clientOnlyOf(bystander).call(GET), 3);
     }
 
+    /** Seed 113004816. A bystander that knows nothing of B, as a newcomer does, meets it on an empty folder. */
+    @Test
+    void soCanOneThatMetAStrayWhichHeldNothing() {
+        add(3);
+        strangers = network.drop(between(bystander, b));
+        wipe(bystander);
+        bystander.start();
+        within(MINUTE, () -> cluster.newestMap().member(bystander.id()).firstEpoch() > 0);
+        c.crash();
+        b.crash();
+        MemoryDisk.Copy current = b.drive().disk().copy();
+        wipe(b);
+        strangers.heal();
+        b.start();
+        assertNoAnswerFor(5 * SECOND, clientOnlyOf(bystander).call(GET));
+        b.crash();
+        b.drive().disk().restore(current);
+        b.start();
+        cluster.operator().drain(c);
+
+        world.runFor(5 * SECOND);
+        within(MINUTE, () -> replicaOn(b).lost() || !replicaOn(a).voters().contains(c.id()));
+
+        assertThat(replicaOn(b).lost()).isFalse();
+        assertReturns(clientOnlyOf(bystander).call(GET), 3);
+    }
+
     /** Seed 61058693. */
     @Test
     void norDoesOneForTheSakeOfALaterSelfThatOnlyTheBystanderMet() {

@@ -93,6 +93,38 @@ class DiskSnapshotStoriesTest extends Story {
         assertThat(claimed.exceptionNow()).hasMessageContaining("gone back in time");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void soIsOneThatComesBackAfterOneOfTheTwoHasDied(int nextHome) {
+        CompletableFuture<Long> read = readAfterOneOfTheTwoHasDied(nextHome, () -> {});
+
+        assertThat(read).isCompletedExceptionally();
+        assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
+    }
+
+    @Test
+    @ExpectedToFail("A new process sees one old disk and a dead node, which must not end a client")
+    void evenIfItsNextHomeHasRestartedSince() {
+        CompletableFuture<Long> read = readAfterOneOfTheTwoHasDied(a.id(), () -> restart(a));
+
+        assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+    }
+
+    private CompletableFuture<Long> readAfterOneOfTheTwoHasDied(int nextHome, Runnable meanwhile) {
+        SimulatedClient witness = cluster.connect("witness", null);
+        goBackOneCallOf(witness);
+        cluster.members().forEach(machine -> machine.hideFromClients((machine.id() == nextHome ? 15 : 60) * SECOND));
+        untilHealthy();
+        world.runFor(3 * SECOND);
+        b.crash();
+        meanwhile.run();
+        world.runFor(15 * SECOND);
+
+        CompletableFuture<Long> read = witness.muster().counter(TAG + "trees").getAsync();
+        world.runFor(20 * SECOND);
+        return read;
+    }
+
     @Test
     @ExpectedToFail("Nothing tells the snapshots from a power cut, so a new client is served from them")
     void aNewClientGetsNoOldAnswer() {
