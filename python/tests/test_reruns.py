@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import gc
 import itertools
@@ -291,3 +292,18 @@ def test_reruns_get_past_each_others_later_leases_in_two_semaphores(run, client)
     with ThreadPoolExecutor(2) as pool:
         leases = list(pool.map(work, ["ab", "ba"]))
         assert list(pool.map(work, ["ab", "ba"])) == leases
+
+
+def test_an_arrival_keeps_its_place_whether_or_not_another_call_is_under_way(run, client):
+    async def work(config_is_set):
+        async with muster.AsyncClient(namespace=run, name="worker") as me:
+            config = asyncio.ensure_future(me.value("config").wait())
+            await (config if config_is_set else asyncio.sleep(0))
+            await asyncio.gather(me.barrier("ready", 1).wait(), me.counter("started").add())
+            seen = await me.counter("done").get()
+            await me.counter("done").add()
+            client.value("config").set(1)
+            await config
+            return seen
+
+    assert [asyncio.run(work(False)), asyncio.run(work(True))] == [0, 0]

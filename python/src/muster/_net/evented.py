@@ -50,6 +50,8 @@ class AsyncioDriver(Driver):
         self._spare_turn_booked_at = -NEVER
         self._turn_is_coming = False
         self._closes_unwatched = False
+        #: The calls behind one that is put off are put off too, since their order gives a named client's their places.
+        self._last_put_off: _Awaiter | None = None
 
     def run(self, request: Request[Any]) -> Coroutine[Any, Any, Any]:
         if request.effect in BY_PARTY:  # Before `wait_for` can hand the coroutine to a task of its own.
@@ -93,9 +95,12 @@ class AsyncioDriver(Driver):
         loop = asyncio.get_running_loop()
         if self._loop is not None and self._loop is not loop and self._loop.is_running():
             raise RuntimeError("an AsyncClient serves one event loop at a time")
-        if request.effect == "arrival" and self._callers:
+        if self._last_put_off is not None or (request.effect == "arrival" and self._callers):
+            self._last_put_off = awaiter
             for _ in range(_STEPS_OF_CANCELLATION):
                 await asyncio.sleep(0)
+            if self._last_put_off is awaiter:
+                self._last_put_off = None
         awaiter.answered = loop.create_future()
         try:
             self._turns.take(self._submit, request, awaiter, loop)
