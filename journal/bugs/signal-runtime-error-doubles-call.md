@@ -15,5 +15,9 @@ pass on what did not come straight from the built-in that they called.
 
 **Tests.** `test_interrupts.py` raises, at every line, an exception that is of all those classes.
 
-**What is left.** A handler that raises another `OSError` while a link reads is still taken for a broken connection, and one that raises a
-`MusterError` for a refusal. Neither was tried.
+**Other `OSError`s.** A link still took a handler's other `OSError`s for a broken connection, so they never reached the caller, and a
+`BlockingIOError` dropped the bytes just read. A link now passes on any error that came through a function which was given its caller's frame,
+as a handler is. `test_a_signal_handlers_os_error_is_not_taken_for_the_connections` shows it.
+
+**What is left.** A handler that raises a `MusterError` may be taken for a refusal, and one that has deleted its frame argument is not
+recognized. Neither was tried.

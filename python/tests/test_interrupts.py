@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import faulthandler
 import os
 import signal
@@ -138,3 +139,25 @@ def test_other_threads_go_on_while_a_signal_handler_waits_for_them(client, worke
 
     with ThreadPoolExecutor(1) as pool, handled_while_waiting(join_producer, lambda: has_waiter(client, "joined")):
         assert worker.queue("joined").take() == "job"
+
+
+@pytest.mark.parametrize("number", [errno.ENOENT, errno.ECONNRESET, errno.ETIMEDOUT, errno.EAGAIN])
+def test_a_signal_handlers_os_error_is_not_taken_for_the_connections(client, worker, number):
+    def fail(*_):
+        raise OSError(number, "from the handler")
+
+    def signal_after_read(_frame, event, function):
+        if event == "c_return" and function.__name__ == "recv":
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGUSR1)
+
+    client.queue("handled").put("job")
+    previous = signal.signal(signal.SIGUSR1, fail)
+    try:
+        sys.setprofile(signal_after_read)
+        with pytest.raises(OSError, match="from the handler"):
+            worker.with_deadline(10).queue("handled").take()
+    finally:
+        sys.setprofile(None)
+        signal.signal(signal.SIGUSR1, previous)
+    assert worker.with_deadline(30).queue("handled").take() == "job"

@@ -3,11 +3,27 @@
 from __future__ import annotations
 
 import errno
+from types import FrameType
 
 
 def is_from_system(error: OSError) -> bool:
-    """A handler's `TimeoutError` is an `OSError` too, but lacks the number of a connection's."""
-    return not isinstance(error, TimeoutError) or error.errno == errno.ETIMEDOUT
+    """A green thread's `TimeoutError` comes through no handler, but lacks the number of a connection's."""
+    if isinstance(error, TimeoutError) and error.errno != errno.ETIMEDOUT:
+        return False
+    outer = error.__traceback__
+    while outer is not None and (inner := outer.tb_next) is not None:
+        if _was_given(inner.tb_frame, outer.tb_frame):
+            return False
+        outer = inner
+    return True
+
+
+def _was_given(function: FrameType, caller: FrameType) -> bool:
+    """A signal handler is known by this: one of its arguments is the frame that it interrupted."""
+    return any(
+        value is caller or (type(value) is tuple and any(item is caller for item in value))
+        for value in function.f_locals.values()
+    )
 
 
 def is_from_builtin(error: BaseException) -> bool:

@@ -150,7 +150,9 @@ class Link:
                         break
                 else:
                     raise ConnectionError(errno.ECONNRESET, "the node closed the connection")
-        except self._would_block:
+        except self._would_block as error:
+            if not is_from_system(error):
+                raise
             return False
         return True
 
@@ -163,7 +165,9 @@ class Link:
                 unsent = self._unsent = self._unsent or memoryview(self.channel.take_output())
                 self._unsent = unsent[self.socket.send(unsent) :] or None
                 progressed = True
-        except self._would_block:
+        except self._would_block as error:
+            if not is_from_system(error):
+                raise
             self._want_to_write(True)
         else:
             self._want_to_write(False)
