@@ -7,7 +7,7 @@ at once, and its next read gave that old size.
 
 **Cause.** A step moved later reads when it was begun, so a read that preceded its effect was recorded as following it.
 
-**Fix.** While a step has no recorded outcome, the reads that it could alter have positions of their own.
+**Fix.** While a step has been left without a recorded outcome (see open-step-moves-all-reads), the reads that it could alter have positions of their own.
 
 **Cost.** Such a read gets its original result only if the step is also without an outcome at that place in the rerun.
 

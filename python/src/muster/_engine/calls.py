@@ -81,6 +81,10 @@ class Call:
     restarted = False
     #: Of a named call: whether it has been asked to confirm a lease, which may be held.
     has_unconfirmed_lease = False
+    #: Whether an old result of it has been put to its object.
+    was_questioned = False
+    #: Of a named call and its question: whether this client may have been granted the lease already.
+    may_follow_own_grant = False
     #: Whether its result leaves open what it took.
     result_is_unknown = False
     #: Whether a caller has been told that, so that it is kept only for closing to report.
@@ -304,7 +308,7 @@ class Calls:
     def withdraw(self, call: Call) -> None:
         """From now on its copies take it back.
 
-        A `reacquire` is ended by its limit instead, since only that answer shows that its lease is not held.
+        A `reacquire` is ended by its limit instead, since only that answer shows that it took nothing.
         """
         if call.asked_for is None:
             call.withdrawing = True

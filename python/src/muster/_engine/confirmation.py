@@ -17,8 +17,13 @@ _LONGEST_TTL_MILLIS = 1 << 40
 
 #: The answers to a `renew` that say whether a lease is held.
 _TELLING = (Status.OK, Status.DELETED, Status.FAILED, Status.WRONG_TYPE, *NAMESPACE_IS_GONE)
-#: The answers to a `reacquire` that say that it is not.
-NOT_HELD = (Status.WAIT_LIMIT, Status.DELETED, *NAMESPACE_IS_GONE)
+
+
+def shows_not_held(reacquire: Call, status: Status) -> bool:
+    """Even a lease that is held waits while its semaphore is overdrawn, so a limit says nothing of earlier grants."""
+    if status is Status.WAIT_LIMIT:
+        return not reacquire.may_follow_own_grant
+    return status in (Status.DELETED, *NAMESPACE_IS_GONE)
 
 
 def is_needed(call: Call, result: Result) -> bool:

@@ -76,6 +76,10 @@ class Ledger:
             if kept.place() == place and kept.has_unconfirmed_lease and not kept.links:
                 self.remove(kept)
 
+    def may_hold_for(self, call: Call) -> bool:
+        """Whether an earlier copy or question of this named call may have taken something."""
+        return any(kept.place() == call.place() and kept.may_hold() for kept in self.calls())
+
     def is_withdrawing_question_of(self, call: Call) -> bool:
         return any(kept.asked_for == call.place() and kept.result is None for kept in self.calls())
 

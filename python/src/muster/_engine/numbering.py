@@ -17,7 +17,7 @@ class Numbering:
 
     def __init__(self, floor: int, sequence: int) -> None:
         self.positions = Positions(floor, sequence)
-        #: The steps that have no recorded outcome. A read that is made meanwhile must not pass for one after them.
+        #: The steps that ended with no recorded outcome. A read made meanwhile must not pass for one after them.
         self.open_steps = StepSums()
         self.prerequisites = Prerequisites()
         #: It has been given positions, but has not been counted.

@@ -100,8 +100,13 @@ class ProgramOrder:
         """Takes a request with a step key or a number of its own."""
         if request.effect not in ("read", "renew") and not self._task_loops & request.loops:
             hashed, name = _hash_of_step(request), object_of(request)
-            self._numbering.open_steps.add(hashed, name)
+            request.moves_reads = True
             self._numbering.in_turn(lambda positions: positions.stepped(hashed, name))
+
+    def step_left_open(self, request: Request[Any]) -> None:
+        """Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun."""
+        if request.moves_reads:
+            self._numbering.open_steps.add(_hash_of_step(request), object_of(request))
 
     def step_settled(self, request: Request[Any]) -> None:
         """Such a request's outcome has been recorded."""

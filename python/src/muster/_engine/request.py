@@ -41,7 +41,7 @@ class Part(NamedTuple):
     object_name: str
     effect: MethodEffect
     operation: bytes
-    #: The sum of the steps that bore on it and had no outcome when it was made.
+    #: The sum of the steps that bore on it and had been left open when it was made.
     open_steps: int
 
 
@@ -64,6 +64,8 @@ class Request(Generic[T]):
     identity: Identity | None = None
     #: Of an arrival: the thread or task that made it.
     caller: object = None
+    #: Whether it is a step that later reads are counted from.
+    moves_reads = False
     deadline = NEVER
     wait_limit_at = NEVER
     done = False

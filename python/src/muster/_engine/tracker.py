@@ -102,6 +102,7 @@ class RequestTracker:
         if not isinstance(call, Call):
             return
         self.left_in_doubt |= call.is_named()
+        self.program.step_left_open(request)
         if call.effect == "named arrival" and call.may_have_happened():
             self.ledger.doubt(call)
         call.was_given_up = True
@@ -227,18 +228,23 @@ class RequestTracker:
     def _ask(self, call: Call, result: Result) -> None:
         if call.is_named():
             call.has_unconfirmed_lease |= call.current().effect == "acquire"
+            # A first copy that finds a record has taken nothing. One that went unanswered may have.
+            call.may_follow_own_grant |= (call.retry and not call.was_questioned) or self.ledger.may_hold_for(call)
+            call.was_questioned = True
         else:
             call.result = result
         self._calls.hold(call)
         question = confirmation.question(call, result, self.program.name)
         question.confirms, question.asked_for = (call, result), call.place()
+        question.may_follow_own_grant = call.may_follow_own_grant
         call.question = question
         self._calls.add(question)
 
     def _confirmed(self, question: Call, call: Call, old: Result, answer: Result) -> None:
         question.result = answer
         self._calls.remove(question)
-        call.has_unconfirmed_lease &= bool(answer.status) and answer.status not in confirmation.NOT_HELD
+        call.has_unconfirmed_lease &= bool(answer.status) and not confirmation.shows_not_held(question, answer.status)
+        call.may_follow_own_grant |= call.has_unconfirmed_lease
         if (request := call.request) is not None and (told := confirmation.leaves_call_open(call, answer)):
             if call.is_named() and not call.has_unconfirmed_lease:
                 call.result = answer  # Closing has nothing to withdraw.
@@ -297,7 +303,7 @@ class RequestTracker:
             self._tell(request, call, result)
             call.request = None
         elif call in self.ledger:
-            if call.asked_for is not None and result.status in confirmation.NOT_HELD:
+            if call.asked_for is not None and confirmation.shows_not_held(call, result.status):
                 self.ledger.lease_is_not_held(call.asked_for)
             self.ledger.keep(call)
             self.arrivals.answered_late(call)
@@ -311,6 +317,8 @@ class RequestTracker:
             call.in_doubt = True
         if call.identity == "explicit" and outcomes.uses_up_position(call, result.status):
             self.program.step_settled(request)
+        else:
+            self.program.step_left_open(request)
         error = outcomes.failure(call, result) if result.status else None
         is_unknown = isinstance(error, OutcomeUnknownError)
         self.left_in_doubt |= is_unknown and call.is_named()

@@ -131,6 +131,12 @@ final class Call {
     /** Whether it may have taken effect whatever its status says. */
     boolean inDoubt;
 
+    /** Whether an old result of it has been put to its object. */
+    boolean wasQuestioned;
+
+    /** Of a {@code reacquire}: this client may hold the lease already. Even that waits while its semaphore is overdrawn. */
+    boolean mayFollowOwnGrant;
+
     /** Whether a copy may be waiting under an earlier request's longer limit. */
     boolean hadLongerLimit;
 

@@ -68,6 +68,24 @@ final class Closing {
         }
     }
 
+    /** A first copy that finds a record has taken nothing. Any other that went unanswered may have, as may a question. */
+    void asking(Call call, Call question) {
+        question.mayFollowOwnGrant = call.isNamed()
+                && ((call.retry && !call.wasQuestioned)
+                        || leftWaiting.containsKey(call.place())
+                        || unconfirmed.containsKey(call.place()));
+        call.wasQuestioned = true;
+    }
+
+    void reacquireEnded(Call call, Call question, Status status) {
+        if (status == Status.WAIT_LIMIT && question.mayFollowOwnGrant) {
+            leftWaiting.remove(call.place());
+            unconfirmed.put(call.place(), call);
+        } else {
+            accountedFor(call);
+        }
+    }
+
     /** Whatever its earlier copies took is its caller's, or is known not to be held. */
     void accountedFor(Call call) {
         if (!(leftWaiting.isEmpty() && unconfirmed.isEmpty() && questions.isEmpty())) {
@@ -138,7 +156,7 @@ final class Closing {
             accountedFor(call);
         }
         if (call.withdrawing
-                && (status == Status.WAIT_LIMIT || status == Status.DELETED)
+                && ((status == Status.WAIT_LIMIT && !call.mayFollowOwnGrant) || status == Status.DELETED)
                 && questions.containsKey(call)) {
             unconfirmed.remove(questions.get(call));
             leftWaiting.remove(questions.get(call));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Numbering {
     final Positions positions;
 
-    /** The steps that have no recorded outcome. A read that is made meanwhile must not pass for one after them. */
+    /** The steps that ended with no recorded outcome. A read made meanwhile must not pass for one after them. */
     final StepSums openSteps = new StepSums();
 
     private final Prerequisites prerequisites = new Prerequisites();

@@ -106,8 +106,15 @@ final class ProgramOrder {
         if (Positions.movesAnchor(request) && !isForTask(request)) {
             long hash = hashOfStep(request);
             String object = StepSums.objectOf(request);
-            numbering.openSteps.add(hash, object);
+            request.movesReads = true;
             inTurn(positions -> positions.stepped(hash, object));
+        }
+    }
+
+    /** Its caller goes on without a recorded outcome. One that is merely under way may have ended in a rerun. */
+    void stepLeftOpen(Request<?> request) {
+        if (request.movesReads) {
+            numbering.openSteps.add(hashOfStep(request), StepSums.objectOf(request));
         }
     }
 

@@ -86,8 +86,11 @@ public sealed class Request<T> extends CompletableFuture<T> permits ChainRequest
     @Nullable
     CompletableFuture<?> room;
 
-    /** In program order: the sum of the steps that bore on it and had no outcome when it was made. */
+    /** In program order: the sum of the steps that bore on it and had been left open when it was made. */
     long openSteps;
+
+    /** Whether it is a step that later reads are counted from. */
+    boolean movesReads;
 
     long deadline;
     long waitLimitAt = Time.NEVER;

@@ -84,6 +84,7 @@ final class RequestTracker {
         } else if (call.request != null && Confirmation.isNeeded(call, result)) {
             Confirmation confirmation = new Confirmation(call, result, program);
             call.confirmation = confirmation.question.confirmation = confirmation;
+            closing.asking(call, confirmation.question);
             calls.hold(call);
             calls.add(confirmation.question);
         } else {
@@ -97,6 +98,7 @@ final class RequestTracker {
         if (call == null) {
             return false;
         }
+        program.stepLeftOpen(request);
         request.detachFrom(call);
         call.payload.giveBack();
         boolean resumable = call.identity == Identity.GENERATED && request.isResumable();
@@ -230,7 +232,7 @@ final class RequestTracker {
             finish(request, null, new OutcomeUnknownException(result.status(), result.message()));
         } else {
             if (call.isNamed() && call.effect() == MethodEffect.ACQUIRE) {
-                closing.accountedFor(call);
+                closing.reacquireEnded(call, confirmation.question, answer.status());
             }
             settle(call, result);
             calls.release(call);
@@ -309,6 +311,8 @@ final class RequestTracker {
             call.inDoubt |= result.precedesObject() && abandoned.repeatsArrival(call);
             if (call.identity == Identity.EXPLICIT && result.settles(call)) {
                 program.stepSettled(request);
+            } else {
+                program.stepLeftOpen(request);
             }
             MusterException failure = result.failure(call);
             leftInDoubt |= call.isNamed() && failure instanceof OutcomeUnknownException;

@@ -1,0 +1,18 @@
+# A step that waited in the background moved every read
+
+**Found by** the independent test of the clients' fixes.
+
+**How it showed.** A named worker's second thread waited for a value under a step key. Three changes later, the main thread read an unrelated
+counter and branched on it. In the rerun the step had ended by then, the read saw the present, and both branches counted. 0.3.0 did not do this.
+
+**Cause.** The fix of rerun-reads-from-before-retried-step gave reads other positions while a step was merely under way. How long that lasts
+differs between a run and its rerun.
+
+**Fix.** In both clients a step counts as open only once its caller has been left without a recorded outcome: it has given up, or was refused.
+
+**Cost.** A worker that reads while its step is under way, and whose rerun skips that read, gets that result for its next equal read, as in 0.3.0.
+
+**Tests.** The trace "a step that is under way moves no read past the next change, unless its caller gives up".
+
+**What is left.** Another thread's step that fails in one run moves reads until its repeat succeeds. That belongs to the open part of
+step-thread-unsettles-reads.
