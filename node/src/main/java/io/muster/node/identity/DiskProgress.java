@@ -27,6 +27,9 @@ public final class DiskProgress {
     private final IntSupplier clusterSize;
     private final Map<Integer, Folder> folders = new ConcurrentHashMap<>();
 
+    /** These can show that a silent node went back, but not that it will return on the same folder. */
+    private final Map<Integer, Folder> recalled = new ConcurrentHashMap<>();
+
     /** This node first, and then the peers that were last heard to make progress, the latest at the end. */
     private final List<Reached> told = new ArrayList<>();
 
@@ -88,9 +91,12 @@ public final class DiskProgress {
             } else if (folder != null && (seen.node == self || clock.now() - folder.heardAt < SILENT_MILLIS)) {
                 old++;
                 counting += runsAfter(seen, folder) && folder.counts ? 1 : 0;
-            } else if (folder != null && folder.hasServed) {
-                silent++;
-                counting += runsAfter(seen, folder) ? 1 : 0;
+            } else {
+                Folder served = folder != null && folder.hasServed ? folder : recalled.get(seen.node);
+                if (served != null && !served.history.covers(seen.watermark)) {
+                    silent++;
+                    counting += runsAfter(seen, served) ? 1 : 0;
+                }
             }
         }
         // Silent folders alone may be this node's old news. Beside one that runs, they may have helped it to a
@@ -136,6 +142,11 @@ public final class DiskProgress {
                 folder.hasServed = true;
             }
         }
+    }
+
+    /** An earlier run of this node saw that folder serve. */
+    void recall(int node, DiskHistory history) {
+        recalled.put(node, new Folder(history));
     }
 
     void onAccepted(int node, DiskHistory history) {

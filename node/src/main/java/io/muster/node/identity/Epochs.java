@@ -96,6 +96,7 @@ public final class Epochs implements Peers.Header {
         search = new PeerSearch(self, contacts, replicas, clock.now());
         progress = new DiskProgress(
                 self.id(), clock, () -> Math.max(1, map.get().members().size()));
+        ServedHistories.savedIn(contents.records()).forEach(progress::recall);
         progress.onAccepted(self.id(), own.history());
     }
 

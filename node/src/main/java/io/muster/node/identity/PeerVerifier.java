@@ -41,6 +41,7 @@ final class PeerVerifier {
     private final UpgradeGuard upgrades;
     private final Supplier<ClusterMap> map;
     private final PeerWatermarks watermarks;
+    private final ServedHistories histories;
     private boolean awaitsDisk;
 
     PeerVerifier(
@@ -64,6 +65,7 @@ final class PeerVerifier {
         this.tickets = tickets;
         this.upgrades = upgrades;
         watermarks = new PeerWatermarks(store, contents);
+        histories = new ServedHistories(store, contents);
     }
 
     /**
@@ -126,6 +128,7 @@ final class PeerVerifier {
             peer.hasServed = true;
             record(peer);
             watermarks.onServed(peer.id, peer.history.current());
+            histories.onServed(peer.id, peer.history, replicas.partners());
         }
     }
 

@@ -103,11 +103,11 @@ class DiskSnapshotStoriesTest extends Story {
     }
 
     @Test
-    @ExpectedToFail("A new process sees one old disk and a dead node, which must not end a client")
     void evenIfItsNextHomeHasRestartedSince() {
         CompletableFuture<Long> read = readAfterOneOfTheTwoHasDied(a.id(), () -> restart(a));
 
         assertThat(read.state()).isNotEqualTo(Future.State.SUCCESS);
+        assertThat(read.exceptionNow()).hasMessageContaining("gone back in time");
     }
 
     private CompletableFuture<Long> readAfterOneOfTheTwoHasDied(int nextHome, Runnable meanwhile) {
